@@ -25,6 +25,7 @@ COMMANDS = (
     "token",
     "export",
     "robot",
+    "rename",
     "scenarios",
     "convert",
     "check",

@@ -25,7 +25,8 @@ def robot(
 ) -> None:
     """Run one robot by itself, with no simulator, until Ctrl-C.
 
-    It exchanges datagrams directly with its peers, which must name it too and have the same fleet key.
+    It exchanges datagrams directly with the peers that it names, and with any that name it. They must have
+    the same fleet key.
 
     \b
     Example, in two terminals:

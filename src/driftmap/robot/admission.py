@@ -299,7 +299,7 @@ class Admitted:
             )
 
     def _admit_poses(self, measurement: Measurement) -> None:
-        poses = self._own_poses(measurement)
+        poses = self.own_poses(measurement)
         if len(poses) == 2 and poses[0] == poses[1]:
             raise InputError(f"it joins pose {poses[0]} to itself")
         new = [pose for pose in poses if not self._knows(pose)]
@@ -321,7 +321,7 @@ class Admitted:
                 self._firsts.append(pose)
                 self._lasts.append(pose)
 
-    def _own_poses(self, measurement: Measurement) -> tuple[int, ...]:
+    def own_poses(self, measurement: Measurement) -> tuple[int, ...]:
         if isinstance(measurement, Odometry):
             return measurement.from_, measurement.to
         if isinstance(measurement, Survey):

@@ -12,6 +12,13 @@ class Refusal(Exception):
         self.acknowledged = acknowledged
 
 
+class OtherLogError(Refusal):
+    """The fleet holds other measurements under these `seq`s of the robot's."""
+
+    def __init__(self, message: str, acknowledged: int) -> None:
+        super().__init__(409, message, acknowledged)
+
+
 class DiskFullError(OSError):
     """The disk took no write. Everything since the last sync has been dropped."""
 

@@ -3,6 +3,9 @@
 Waking up costs more than the work does, as the caches have gone cold. So while its exchange naps, a robot
 lets packets gather, and then reads them all together. The relay, or else the kernel, stamps each datagram's
 arrival, so the exchange still sees true round trips and link rates.
+
+With no relay it also talks to any robot that it hears with the fleet's key, at the address that it was heard
+from. So a robot that is added, has moved or has a new id need only name one that is running.
 """
 
 import asyncio
@@ -21,6 +24,7 @@ from driftmap.robot.settings import Address
 from driftmap.system.clock import Clock
 
 MAX_PACKETS_AT_ONCE = 64  # Then HTTP gets its turn.
+FORGET_AFTER_S = 60.0  # An address from which nothing has come. By then its session has closed.
 _KERNEL_STAMPS = sys.platform == "linux"
 _SO_TIMESTAMP = 29  # Linux's, which `socket` does not name.
 _TIMEVAL = struct.Struct("ll")
@@ -44,6 +48,7 @@ class Radio:
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
+        self._heard: dict[int, tuple[Address, float]] = {}  # By robot: where from, and when.
         self._gathering = False
         self._drained_s = -math.inf
         self._can_gather = peers is None or _KERNEL_STAMPS
@@ -85,22 +90,26 @@ class Radio:
         since_s, self._drained_s = self._drained_s, now_s
         for _ in range(MAX_PACKETS_AT_ONCE):
             try:
-                arrivals = self._read()
+                arrivals, address = self._read()
             except OSError:  # Nothing is left, or the other end's port was closed when we last sent.
                 return True
             for _, _, datagram, arrived_s in arrivals:
-                self._front.receive(datagram, max(since_s, arrived_s) if arrived_s < now_s else now_s)
+                sender = self._front.receive(
+                    datagram, max(since_s, arrived_s) if arrived_s < now_s else now_s
+                )
+                if address and sender is not None:
+                    self._heard[sender] = address, now_s
         return False
 
-    def _read(self) -> list[envelope.Addressed]:
+    def _read(self) -> tuple[list[envelope.Addressed], Address | None]:
         if self._peers is None:
-            return envelope.unpack(self._udp.recv(envelope.MAX_PACKET_BYTES))
-        datagram, stamps, _, _ = self._udp.recvmsg(envelope.MAX_PACKET_BYTES, _STAMP_BYTES)
+            return envelope.unpack(self._udp.recv(envelope.MAX_PACKET_BYTES)), None
+        datagram, stamps, _, address = self._udp.recvmsg(envelope.MAX_PACKET_BYTES, _STAMP_BYTES)
         arrived_s = math.inf
         if stamps:  # By the wall clock.
             seconds, microseconds = _TIMEVAL.unpack(stamps[0][2])
             arrived_s = seconds + microseconds / 1e6 + self._clock.steady_s - time.time()
-        return [(0, None, datagram, arrived_s)]
+        return [(0, None, datagram, arrived_s)], address[:2]
 
     def _set_gathering(self, gathering: bool) -> None:
         if gathering and not self._gathering:
@@ -120,7 +129,10 @@ class Radio:
                 with suppress(OSError):
                     self._udp.send(packet)
             return
+        self._heard = {x: heard for x, heard in self._heard.items() if now_s < heard[1] + FORGET_AFTER_S}
+        known = {**self._peers, **{robot: address for robot, (address, _) in self._heard.items()}}
         for to, datagram in datagrams:
-            for peer in self._peers if to is None else {to} & self._peers.keys():
+            addresses = {*self._peers.values(), *known.values()} if to is None else {known.get(to)}
+            for address in filter(None, addresses):
                 with suppress(OSError):
-                    self._udp.sendto(datagram, self._peers[peer])
+                    self._udp.sendto(datagram, address)

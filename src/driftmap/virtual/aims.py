@@ -2,11 +2,14 @@
 
 import random
 from collections.abc import Callable
+from typing import Literal
 
 from driftmap.virtual.schedule import Episode
 from driftmap.virtual.trial import OVERTIME_S, Case, case_for
-from driftmap.virtual.twists import Twists
+from driftmap.virtual.twists import NewDrive, Twists
 from driftmap.virtual.worlds import Settings, World
+
+_DISKS: tuple[Literal["empty", "stopped", "running"], ...] = "empty", "empty", "stopped", "running"
 
 
 def second_lives(seed: int) -> Case:
@@ -54,6 +57,36 @@ def glimpses(seed: int) -> Case:
     return Case(World("tagged", seed, count, settings, Twists(glimpses=1.0)), [split])
 
 
+def new_drives(seed: int) -> Case:
+    """Robot 0 gets a new disk or a backup, and a new drive: in range, alone, or among strangers."""
+    draw = random.Random(f"new drives {seed}")
+    count, duration_s = draw.choice([3, 4, 5]), draw.choice([45, 60])
+    settings = _small_mine(draw, count + 1, duration_s) | {"tags.untagged": draw.choice([0.0, 0.0, 0.5, 1.0])}
+    robots, at_s = tuple(range(count)), draw.uniform(0.35, 0.5) * duration_s
+    backup_s, longest_s = draw.uniform(0.3, 0.8) * at_s, duration_s - at_s
+    disk = draw.choice(_DISKS)
+    # No mark lies within a shorter drive after the image of a running disk: see `journal/limits.md`.
+    for_s = longest_s if disk == "running" else draw.choice([0.3, draw.uniform(2, longest_s), longest_s])
+    met_s = duration_s + 1 if disk == "running" else draw.uniform(at_s + 3, duration_s + 2)
+    drive = NewDrive(disk, backup_s, at_s, for_s, draw.uniform(met_s - 2, duration_s + OVERTIME_S - 3))
+    episodes, company = [], draw.choice(["in range", "alone", "strangers", "strangers"])
+    if company == "alone":
+        episodes.append(Episode("isolate", robots, at_s - 0.1, met_s, 0))
+    if company == "strangers":
+        since_s = 0.0 if disk == "empty" else backup_s - 1
+        episodes.append(Episode("isolate", (1, 0, *robots[2:]), since_s, at_s - 0.1, 0))
+        episodes.append(Episode("partition", robots, at_s - 0.1, met_s, 1))
+        if draw.random() < 0.4 and disk != "running":
+            episodes.append(Episode("kill", robots, met_s - 1, met_s + 3, 0))
+    for kind in draw.sample(["kill", "power_loss", "pause", "clock_jump", "lost_notes"], draw.randint(0, 2)):
+        start_s, shuffled = draw.uniform(at_s + 1, duration_s), tuple(draw.sample(robots, count))
+        episodes.append(
+            Episode(kind, shuffled, start_s, start_s + draw.uniform(0.1, 4), draw.randrange(2**16))
+        )
+    world = World("tagged", seed, count + 1, settings, Twists(new_drive=drive))
+    return Case(world, sorted(episodes, key=lambda episode: episode.start_s))
+
+
 def _small_mine(draw: random.Random, robots: int, duration_s: float) -> Settings:
     return {
         "duration_s": duration_s,
@@ -71,4 +104,9 @@ def _small_mine(draw: random.Random, robots: int, duration_s: float) -> Settings
     }
 
 
-AIMS: dict[str, Callable[[int], Case]] = {"any": case_for, "second-lives": second_lives, "glimpses": glimpses}
+AIMS: dict[str, Callable[[int], Case]] = {
+    "any": case_for,
+    "second-lives": second_lives,
+    "glimpses": glimpses,
+    "new-drives": new_drives,
+}

@@ -6,6 +6,7 @@ from typing import cast
 
 from driftmap.formats import open_source
 from driftmap.model.source import Source
+from driftmap.virtual.new_drives import Swapped
 from driftmap.virtual.twists import Park, Twisted, Twists
 from driftmap.world.shift import Shift
 
@@ -46,7 +47,10 @@ class World:
 
     def source(self) -> Source:
         shift = open_source("demo", robots=self.robots, seed=self.seed, overrides=self.settings)
-        return shift if self.twists == Twists() else cast(Source, Twisted(cast(Shift, shift), self.twists))
+        if self.twists == Twists():
+            return shift
+        twisted = cast(Source, Twisted(cast(Shift, shift), self.twists))
+        return cast(Source, Swapped(twisted, self.twists.new_drive)) if self.twists.new_drive else twisted
 
 
 def world_for(seed: int) -> World:

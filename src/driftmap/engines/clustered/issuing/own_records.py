@@ -5,6 +5,7 @@ from math import inf
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire.lineage import TAG_BITS, is_authored, tag_of
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.geometry import GROUPS
@@ -17,8 +18,8 @@ ECHO_WAIT_S = 3.0  # The exchange hands a record back at once, unless it holds a
 class OwnRecords:
     """Applies the same overlap rule as every peer. Each call returns how the live records have changed."""
 
-    def __init__(self, robot: int) -> None:
-        self._robot, self._spans = robot, Spans()
+    def __init__(self, robot: int, life: int) -> None:
+        self._robot, self._tag, self._spans = robot, tag_of(life), Spans()
         self._wanted: set[Record] = set()  # This life's, while no later one of this life overlaps them.
         self._lost: set[Record] = set()  # Those of them that are no longer live.
         self._unechoed: dict[Record, float] = {}  # With when each was sent; ∞ if it has yet to be.
@@ -31,7 +32,8 @@ class OwnRecords:
         live = [(r.first, r.last, r.body) for r in self.overlapping(topic, first, last) if r.body]
         if live == ([(first, last, body)] if body else []):
             return Change([], [])
-        revision = max(self._spans.next_revision(self._robot, topic, first, last), least_revision)
+        known = self._spans.next_revision(self._robot, topic, first, last)
+        revision = self._signed(topic, max(known, least_revision << TAG_BITS))
         return self._issue(Record(self._robot, topic, first, last, revision, body))
 
     def hear(self, change: Change, logged: int) -> Change:
@@ -60,7 +62,8 @@ class OwnRecords:
             if record in self._wanted:
                 known = self._spans.next_revision(self._robot, record.topic, record.first, record.last)
                 self._forget(record)
-                net.extend(self._issue(replace(record, revision=max(known, 2 * record.revision + 1))))
+                revision = self._signed(record.topic, max(known, 2 * record.revision + 1))
+                net.extend(self._issue(replace(record, revision=revision)))
         return net.take()
 
     def take_unsent(self, now_s: float) -> list[Record]:
@@ -71,6 +74,10 @@ class OwnRecords:
     @property
     def wake_s(self) -> float:
         return min(self._unechoed.values(), default=inf) + ECHO_WAIT_S
+
+    def _signed(self, topic: int, least: int) -> int:
+        """The lowest revision from that one on that names this life, if the topic is of its own evidence."""
+        return least + (self._tag - least) % 2**TAG_BITS if is_authored(topic) else least
 
     def _issue(self, record: Record) -> Change:
         change = self._spans.add(record)

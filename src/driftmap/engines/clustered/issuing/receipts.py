@@ -42,6 +42,9 @@ class Overlaps:
         sides = {(name, side) for name in holdings.sums for side in SIDES} - holdings.void - {*choice.sides}
         unused = [(holdings.sums[name], holdings.sums[name].account(side).ranges) for name, side in sides]
         used, doubled, lacking = choice.coverage.rows(), list[Ints](), list[Ints]()
+        # A sum that an outcast has added to doubles nothing. Its other terms are all that is wanted of it.
+        lacking += [without_rows(rows, used) for held, rows in unused if holdings.is_tainted(held.absorbed)]
+        unused = [(held, rows) for held, rows in unused if not holdings.is_tainted(held.absorbed)]
         for rows in filter(len, (*(rows for _, rows in unused), *items)):
             lacking.append(without_rows(rows, used))
             doubled.append(without_rows(rows, lacking[-1]))
@@ -100,6 +103,8 @@ class Receipts:
                 for body, term in ((body, Addressed.from_bytes(body)) for body in copy.bodies):
                     rows, needs = term.share.account.ranges.tolist(), term.share.account.needs.tolist()
                     held = holdings.find(term.sum)
+                    if holdings.is_tainted(term.head.absorbed):
+                        continue
                     if not (held and any(side.has_all(rows) for side in unreceipted(held.name))):
                         continue
                     if doubled.meets(rows) or (copy.turn < CUSTODIANS_TURN and overlaps.dropped.meets(needs)):

@@ -19,21 +19,27 @@ class EarlierRecords:
     def __init__(self, store: Store, read_log: ReadLog) -> None:
         self._store, self._read_log = store, read_log
         self._pieces: list[RawPiece] = []
-        self._singles: list[Single] = []
+        self._singles: list[tuple[Draft, Single]] = []
 
     def add_piece(self, piece: RawPiece) -> None:
         self._pieces.append(piece)
 
     def add_singles(self, draft: Draft) -> None:
-        self._singles += [x for x in singles.of_draft(self._store.group, draft) if x.form != Form.REJECTED]
+        said = singles.of_draft(self._store.group, draft)
+        self._singles += [(draft, x) for x in said if x.form != Form.REJECTED]
+
+    def forget(self, draft: Draft) -> None:
+        """It is of a log that doesn't stand."""
+        self._pieces = [piece for piece in self._pieces if piece.draft != draft]
+        self._singles = [pair for pair in self._singles if pair[0] != draft]
 
     def differs_by(self, last_seq: int) -> int | None:
         """A seq by which a log that ends at that one is known to differ. What agrees is forgotten."""
-        wrong = [x.seq for x in self._singles if x.seq <= last_seq and not self._has_single(x)]
+        wrong = [x.seq for _, x in self._singles if x.seq <= last_seq and not self._has_single(x)]
         due = (piece for piece in self._pieces if piece.ranges[0, 0] <= last_seq)
         wrong += [min(int(p.ranges[-1, 1]), last_seq) for p in due if not self._has_piece(p, last_seq)]
         if not wrong:
-            self._singles = [single for single in self._singles if single.seq > last_seq]
+            self._singles = [pair for pair in self._singles if pair[1].seq > last_seq]
             self._pieces = [piece for piece in self._pieces if piece.ranges[-1, 1] > last_seq]
         return min(wrong, default=None)
 

@@ -77,7 +77,8 @@ class Share(NamedTuple):
 class Head(NamedTuple):
     dim: int
     custodian: Life | None  # None in a term for a sum that has one.
-    absorbed: tuple[int, ...] = ()  # The other sums that have been added to this one.
+    # The names of what has been added to it: other sums, and the authors of its terms (see `lineage`).
+    absorbed: tuple[int, ...] = ()
 
 
 class Outline(NamedTuple):

@@ -1,0 +1,130 @@
+"""A robot gets a new disk or a backup, and a new drive under seqs that it has used. In the end it is renamed.
+
+The source has the new drive under the id that it will end with, which is the highest.
+"""
+
+from collections.abc import Iterator, Sequence
+from functools import cache, partial
+from typing import Any, cast
+
+from msgspec.structs import replace
+
+from driftmap.audit import promises
+from driftmap.audit.auditor import Auditor
+from driftmap.audit.evidence import lasts_of
+from driftmap.model.answers import Snapshot
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Closure, Measurement, Odometry, Survey
+from driftmap.model.source import Source, Truth
+from driftmap.virtual.feed import Feed
+from driftmap.virtual.fleet import VirtualFleet
+from driftmap.virtual.twists import NewDrive
+
+_LATER_POSES = 10**6  # After a backup, new poses need higher ids.
+
+
+class Swapped:
+    """A source. Robot 0 stops at `at_s`, and the last one then drives for `for_s`. None names the last."""
+
+    def __init__(self, source: Source, drive: NewDrive) -> None:
+        self._source, self._at_s, self._for_s, is_restored = (
+            source,
+            drive.at_s,
+            drive.for_s,
+            drive.disk != "empty",
+        )
+        self._new, self._offset, self._log = max(source.robots), _LATER_POSES * is_restored, cache(self._made)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._source, name)
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return iter(self._log(robot)[first_seq:])
+
+    def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
+        truth = self._source.truth(robots)
+        if truth and self._new in truth.poses:
+            path = {pose + self._offset: value for pose, value in truth.poses[self._new].items()}
+            return replace(truth, poses=truth.poses | {self._new: path})
+        return truth
+
+    def _made(self, robot: int) -> list[Measurement]:
+        end_s = {0: self._at_s - 0.5, self._new: self._for_s}.get(robot, self._source.duration_s)
+        log = [m for m in self._source.measurements(robot) if m.t <= end_s and self._keeps(robot, m)]
+        return _numbered([self._later(m) for m in log] if robot == self._new else log)
+
+    def _keeps(self, robot: int, m: Measurement) -> bool:
+        if not isinstance(m, Closure) or m.peer not in (0, self._new):
+            return True
+        return m.peer == 0 and robot != self._new and m.t < self._at_s - 0.5
+
+    def _later(self, m: Measurement) -> Measurement:
+        poses = ("from_", "to") if isinstance(m, Odometry) else () if isinstance(m, Survey) else ("pose",)
+        return replace(m, t=m.t + self._at_s, **{name: getattr(m, name) + self._offset for name in poses})
+
+
+class MixUp:
+    """From the swap on, robot 0 is fed the last robot's drive."""
+
+    def __init__(self, fleet: VirtualFleet, drive: NewDrive) -> None:
+        self._fleet, self._new, self._drive = fleet, max(fleet.hosts), drive
+        self._disk = type(fleet.hosts[0].disk)()
+        self._kept = self._receipts = 0
+        self._log: list[Measurement] = []
+        self._auditors = [Auditor(cache(partial(_log_of, cast(Source, x)))) for x in (fleet.source, self)]
+        fleet.kill(self._new)
+        if drive.disk != "empty":
+            fleet.at(drive.backup_s, self._back_up)
+        fleet.at(drive.at_s, self._swap)
+        fleet.at(drive.renamed_s, self._rename)
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return self._fleet.source.measurements(robot, first_seq) if robot else iter(self._log[first_seq:])
+
+    def _back_up(self) -> None:
+        if self._drive.disk == "stopped":
+            self._fleet.kill(0)
+        self._disk = self._fleet.backup(0)
+        self._fleet.restart(0)
+
+    def _swap(self) -> None:
+        fleet, host = self._fleet, self._fleet.hosts[0]
+        fleet.restore(0, self._disk)
+        self._kept, self._receipts = host.feed.acknowledged + 1, len(host.acknowledgements)
+        first, second = (list(fleet.source.measurements(robot)) for robot in (0, self._new))
+        self._log = _numbered(first[: self._kept] + second)
+        host.feed = Feed(cast(Source, self), 0)
+        host.feed.rewind(self._kept - 1)
+        fleet.restart(0)
+
+    def _rename(self) -> None:
+        fleet, receipts = self._fleet, self._fleet.hosts[0].acknowledgements
+        try:
+            renamed = fleet.rename(0, self._new)
+        except InputError:  # It has yet to hear of its first drive.
+            renamed = fleet.rename(0, self._new, self._kept)
+        assert renamed.first == self._kept, f"the new id starts at seq {renamed.first}, not at {self._kept}"
+        fleet.hosts[self._new].acknowledgements = [
+            (t, seq - self._kept) for t, seq in receipts[self._receipts :]
+        ]
+        del receipts[self._receipts :]
+        fleet.restart(self._new)
+
+    def fault(self, snapshot: Snapshot) -> str | None:
+        """An answer may have either log under robot 0's id, until its robot hears of both. It never mixes."""
+        last, faults = lasts_of(snapshot.evidence).get(0, -1), []
+        for auditor, log in zip(self._auditors, (_log_of(self._fleet.source, 0), self._log), strict=True):
+            if snapshot.evidence.included and last < len(log):
+                verdict = promises.error_bars([finding := auditor.examine(snapshot)])
+                if finding.compared and finding.near and verdict.held is not False:
+                    return None
+                faults.append(verdict.detail if finding.near else f"it is {finding.distance}")
+        return f"robot {snapshot.robot} is right by neither log: {'; '.join(faults)}" if faults else None
+
+
+def _log_of(source: Source, robot: int) -> list[Measurement]:
+    return list(source.measurements(robot))
+
+
+def _numbered(log: Sequence[Measurement]) -> list[Measurement]:
+    return [replace(m, seq=seq) for seq, m in enumerate(log)]

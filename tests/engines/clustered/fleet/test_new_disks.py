@@ -1,0 +1,235 @@
+"""Robot 0 gets a new disk or an old backup, and starts a new drive under seqs that it has used.
+
+Robot 1 holds its first drive. Robots 2 and 3 are strangers, and robot 7 is kept for its new id.
+"""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Closure, Odometry, PosePrior, Start, Survey
+from driftmap.model.source import FaultEvent
+from driftmap.robot.log import Log
+from tests.engines.clustered.drives import tag_at
+from tests.engines.clustered.fleet.table import Logs, Table, renumbered
+from tests.engines.clustered.fleet.test_mishaps import closure, located
+
+NEW_ID = 7
+KINDS = {"summed": {}, "raw": {"reach_m": 0.0}}
+
+
+@pytest.fixture(autouse=True)
+def new_id_is_unused(monkeypatch):
+    monkeypatch.setattr(Logs, "faults", lambda _: [FaultEvent(0.0, NEW_ID, "kill")])
+
+
+def later(log, t, poses=0):
+    def moved(m):
+        if isinstance(m, Odometry):
+            return replace(m, from_=m.from_ + poses, to=m.to + poses)
+        return m if isinstance(m, Survey) else replace(m, pose=m.pose + poses)
+
+    return [replace(moved(m), t=m.t + t) for m in log]
+
+
+def drive(poses, seed, start_m=0.0, **kind):
+    return located(poses, seed, start_m, at_once=False, step_m=0.1, **kind)
+
+
+class Swap:
+    """The first drive, and then the new disk. Unless `backup` is "empty", that has part of the first."""
+
+    def __init__(self, kind="summed", backup="empty", strangers=False):
+        self.kind, self.first = KINDS[kind], drive(700, 1, **KINDS[kind])
+        logs = {0: self.first, 1: drive(300, 2, 20.0), NEW_ID: []}
+        table = self.table = Table(logs | ({2: [], 3: []} if strangers else {}))
+        table.run_until(18.0)
+        if backup == "stopped":
+            table.kill(0)
+        disk = table.backup(0)
+        table.restart(0)
+        if strangers and backup == "empty":  # They have heard nothing at all.
+            for robot in 2, 3:
+                table.wipe(robot)
+        table.partition([2, 3] if strangers else [])
+        for robot in (2, 3) if strangers else ():
+            table.restart(robot)
+        self.before = table.rest().snapshot(1)
+        table.wipe(0) if backup == "empty" else table.restore(0, disk)
+        self.kept = table.acknowledged[0] + 1
+
+    def drive_on(self, poses, log=None):
+        """From another place, and for a restored disk with new pose ids."""
+        table = self.table
+        log = log or drive(poses, 5, 30.0, **self.kind)
+        self.new = later(log, table.now_s + 4.0, 1000 * bool(self.kept))
+        table.logs[0] = renumbered([*self.first[: self.kept], *self.new])
+        table.hosts[0].feed.rewind(self.kept - 1)
+        table.restart(0)
+        table.run_until(self.new[-1].t + 6.0)
+
+    def among_strangers(self):
+        table = self.table
+        table.heal()
+        table.partition([0, 2, 3])
+        for robot in 2, 3:
+            table.give(robot, later(drive(600, 10 + robot, 25.0), table.now_s + 4.0))
+
+    def assert_first_drive_stands(self, *robots):
+        table = self.table
+        table.run_for(30.0)
+        second, table.logs[0] = table.logs[0], self.first
+        others = {x: [[0, len(log) - 1]] for x, log in table.logs.items() if log}
+        for robot in robots:
+            assert table.status(robot).settled, table.status(robot).reason
+            assert table.included(robot) == others
+        paused = [robot for robot in table.up if robot not in robots]
+        for robot in paused:
+            table.hosts[robot].paused = True
+        table.assert_right()
+        for robot in paused:
+            table.resume(robot)
+        table.logs[0] = second
+
+    def assert_stalls(self):
+        status = self.table.status(0)
+        assert status.state == "stalled" and "driftmap rename" in status.reason
+
+    def assert_new_id_keeps_both_drives(self):
+        table = self.table
+        stored = Log(table.hosts[0].disk).read(self.kept, table.acknowledged[0])
+        renamed = table.rename(0, NEW_ID)
+        assert renamed.first == self.kept
+        assert Log(table.hosts[NEW_ID].disk).read(0, 10**9) == renumbered(stored)
+        table.logs[0], table.logs[NEW_ID] = self.first, renumbered(self.new)
+        table.hosts[NEW_ID].feed.rewind(renamed.acknowledged)
+        table.restart(NEW_ID)
+        table.rest().assert_exact()
+
+
+@pytest.mark.parametrize("backup", ["empty", "stopped"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_in_range_it_refuses_before_it_acknowledges(kind, backup):
+    swap = Swap(kind, backup)
+    swap.drive_on(100)
+    assert swap.table.status(0).acknowledged == swap.kept - 1
+    swap.assert_stalls()
+    swap.assert_first_drive_stands(1)
+    swap.table.assert_same(swap.before)
+    swap.assert_new_id_keeps_both_drives()
+
+
+@pytest.mark.parametrize(
+    ("backup", "poses"), [("empty", 2), ("empty", 900), ("stopped", 2), ("stopped", 900), ("running", 900)]
+)
+@pytest.mark.parametrize("kind", KINDS)
+def test_out_of_range_it_keeps_the_drive_and_changes_no_peers_map(kind, backup, poses):
+    swap = Swap(kind, backup)
+    swap.table.isolate(0)
+    swap.drive_on(poses)
+    swap.table.heal()
+    swap.assert_first_drive_stands(1)
+    swap.assert_stalls()
+    for robot in 0, 1:
+        swap.table.reboot(robot)
+    swap.assert_first_drive_stands(1)
+    swap.assert_stalls()
+    swap.assert_new_id_keeps_both_drives()
+
+
+@pytest.mark.parametrize("dies", [False, True], ids=["lives", "dies"])
+@pytest.mark.parametrize("backup", ["empty", "stopped"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_strangers_give_up_the_new_drive_when_they_meet_the_first(kind, backup, dies):
+    swap = Swap(kind, backup, strangers=True)
+    table = swap.table
+    swap.among_strangers()
+    swap.drive_on(900)
+    assert table.included(2)[0] == [[0, len(table.logs[0]) - 1]]
+    if dies:
+        table.kill(0)
+    table.heal()
+    swap.assert_first_drive_stands(1, 2, 3)
+    table.restart(0)
+    table.run_for(10.0)
+    swap.assert_stalls()
+    swap.assert_new_id_keeps_both_drives()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_first_log_still_restores_it_afterwards(kind):
+    swap = Swap(kind)
+    table = swap.table
+    table.isolate(0)
+    swap.drive_on(900)
+    table.heal()
+    table.run_for(15.0)
+    table.logs[0] = swap.first
+    table.wipe(0)
+    for _ in range(2):
+        table.reboot(0)
+        table.rest().assert_exact()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_first_drive_stands_though_the_new_clock_is_years_behind(kind):
+    swap = Swap(kind)
+    table = swap.table
+    table.isolate(0)
+    table.jump_clock(0, -1e9)
+    swap.drive_on(900)
+    table.reboot(0)
+    table.run_for(5.0)
+    table.heal()
+    swap.assert_first_drive_stands(1)
+    swap.assert_stalls()
+
+
+def test_two_drives_that_begin_with_the_same_surveys_and_start_are_told_apart():
+    surveys = [
+        Survey(seq=0, t=0.0, landmark=tag, value=tag_at(2, tag).tolist(), sigma=[0.5, 0.5])
+        for tag in range(20)
+    ]
+    alike = [*surveys, Start(seq=0, t=0.0, pose=0)]
+    table = Table({0: renumbered([*alike, *drive(300, 1)]), 1: [], NEW_ID: []}).rest()
+    before = table.snapshot(1)
+    table.isolate(0)
+    elsewhere = PosePrior(seq=0, t=0.0, pose=0, value=[150.0, 0.0, 0.0], sigma=[0.02, 0.02, 0.002])
+    table.logs[0] = renumbered([*alike, elsewhere])
+    table.wipe(0)
+    table.restart(0)
+    table.run_for(10.0)
+    table.heal()
+    table.run_for(20.0)
+    assert np.allclose(table.snapshot(1).landmarks.means, before.landmarks.means, atol=1e-6)
+    assert table.status(0).state == "stalled" and table.rename(0, NEW_ID).first == 0
+
+
+def test_a_new_id_takes_along_its_own_closures_and_the_old_poses_that_it_drives_on_from():
+    swap = Swap(backup="stopped")
+    table, last = swap.table, max(m.to for m in swap.first[: swap.kept] if isinstance(m, Odometry))
+    onward = later(drive(100, 5, 0.1 * last)[1:], table.now_s, last)
+    loop = closure(last + 99, 0, last + 9, [-9.0, 0.0, 0.0], t=onward[-1].t)
+    table.logs[0] = renumbered([*swap.first[: swap.kept], *onward, loop])
+    table.hosts[0].feed.rewind(swap.kept - 1)
+    table.isolate(0)
+    table.restart(0)
+    table.run_for(12.0)
+    table.heal()
+    table.run_for(10.0)
+    renamed = table.rename(0, NEW_ID)
+    moved = Log(table.hosts[NEW_ID].disk).read(0, 10**9)
+    assert (renamed.first, renamed.shift) == (swap.kept, swap.kept - 1)
+    assert (type(moved[0]), moved[0].pose) == (Start, last)
+    assert (type(moved[-1]), moved[-1].peer, len(moved)) == (Closure, NEW_ID, len(onward) + 2)
+    table.logs[0], table.logs[NEW_ID] = swap.first, moved
+    table.restart(NEW_ID)
+    table.rest().assert_exact()
+
+
+@pytest.mark.parametrize(("new_id", "why"), [(NEW_ID, "no other log"), (1, "no robot has had")])
+def test_a_sound_log_keeps_its_id_and_none_takes_a_peers(new_id, why):
+    table = Table({0: drive(100, 1), 1: drive(100, 2), NEW_ID: []}).rest()
+    with pytest.raises(InputError, match=why):
+        table.rename(0, new_id)
