@@ -1,7 +1,5 @@
 """A term that an earlier life addressed is flooded as its piece and its joint, like any other."""
 
-import pytest
-
 from driftmap.engines.clustered.sums.delivery import PARTS_NOTE
 from driftmap.engines.clustered.wire.terms import CHANNEL
 from tests.engines.clustered import drives
@@ -45,7 +43,6 @@ def test_it_does_so_too_if_the_term_was_under_way_during_an_upgrade(monkeypatch)
     assert lost(before, table.snapshot(1)) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its owner can issue it again, raw")
 def test_a_dead_robots_term_is_used_though_it_would_fold_its_path_onto_a_twin_tag(monkeypatch):
     """Release 0.3 also summed pieces that share only one tag, and its joints were shorter."""
     monkeypatch.setattr("driftmap.engines.clustered.path.stretches.JOINT_FADED", 1e-3, raising=False)
@@ -59,3 +56,5 @@ def test_a_dead_robots_term_is_used_though_it_would_fold_its_path_onto_a_twin_ta
     table.kill(1)
     table.run_for(10.0)
     assert table.rest().included(0)[1] == [[0, len(table.logs[1]) - 1]]
+    assert table.snapshot(0).landmarks.disputed.tolist() == [5]
+    table.assert_right()

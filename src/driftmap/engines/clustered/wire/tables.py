@@ -31,6 +31,9 @@ class WholeTable(NamedTuple):
         none, nothing = np.empty(0, dtype=np.int64), np.empty(0)
         return cls(none, none.reshape(0, 5), nothing, nothing, none, none.reshape(0, 2), nothing)
 
+    def times(self, factor: float) -> "WholeTable":
+        return self._replace(vector=factor * self.vector, information=factor * self.information)
+
     def as_table(self) -> Table:
         return Table(
             _named(self.landmarks, self.rows), self.nominal, self.vector, self.pairs, self.information
