@@ -7,23 +7,41 @@ from operator import is_
 import numpy as np
 
 from driftmap.engines.clustered.evidence.raw import RawRecords
+from driftmap.engines.clustered.evidence.relics import Relics
+from driftmap.engines.clustered.evidence.tellings import fullest
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire.sums import Account, Rows, own_and_other_needs
 from driftmap.model.arrays import Bools, Ints
-from driftmap.model.ranges import merged, within
+from driftmap.model.ranges import merged, size_of, within
 
 
 class OneRobots:
     """Ranges of one robot's seqs, as of one moment."""
 
-    def __init__(self, sources: list[object], in_sums: Ints, terms: list[Account], raw: Ints) -> None:
+    def __init__(
+        self,
+        sources: list[object],
+        in_sums: Ints,
+        terms: list[Account],
+        raw: Ints,
+        chosen: Sequence[Account] = (),
+    ) -> None:
         self.sources, self._in_sums, self._terms, self._raw = sources, in_sums, terms, raw
+        self._chosen = chosen
         self._rejected: Ints | None = None
 
     @cached_property
     def summed(self) -> Ints:
+        return _union(self._taken, [account.ranges[:, 1:] for account in self._chosen])
+
+    @cached_property
+    def count(self) -> int:
+        return size_of(_union(self._taken, [self._raw]) if self._chosen else self.covered)
+
+    @cached_property
+    def _taken(self) -> Ints:
         """In sums, or on their way to one with all that they need.
 
         The terms of two lives may overlap. Only those count that a belief would choose.
@@ -50,25 +68,40 @@ class OneRobots:
 
     def rejected(self, in_sums: Callable[[], Ints]) -> Ints:
         if self._rejected is None:
-            self._rejected = _union(in_sums(), [term.rejected[:, 1:] for term in self._terms])
+            self._rejected = _union(in_sums(), [x.rejected[:, 1:] for x in (*self._terms, *self._chosen)])
         return self._rejected
 
 
 class Shared:
-    """The robot's own terms count from when they are addressed. Ranges are one object until they change."""
+    """The robot's own terms count from when they are addressed. Ranges are one object until they change.
+
+    If its log is shorter than what it has shared, it can't issue again what an overlap costs. Every belief
+    chooses among its tellings. Then it also counts the terms of that choice, and hangs its poses from them.
+    """
 
     def __init__(
-        self, robot: int, holdings: Holdings, raw: RawRecords, delivery: Delivery, lives: Mapping[int, int]
+        self,
+        robot: int,
+        holdings: Holdings,
+        raw: RawRecords,
+        relics: Relics,
+        delivery: Delivery,
+        lives: Mapping[int, int],
     ) -> None:
         self._robot, self._holdings, self._raw, self._delivery = robot, holdings, raw, delivery
-        self.lives = lives
+        self._relics, self.lives = relics, lives
         self._known: dict[int, OneRobots] = {}
+        self._chosen: tuple[object, list[Account]] = None, []
 
     def summed(self, robot: int) -> Ints:
         return self._of(robot).summed
 
     def ranges(self, robot: int) -> Ints:
         return self._of(robot).covered
+
+    def count(self, robot: int) -> int:
+        """Of its `ranges`, less what only a choice adds, so that all who hold the same count alike."""
+        return self._of(robot).count
 
     def rejected(self, robot: int) -> Ints:
         """The ranges of those that are `summed`, but left out."""
@@ -114,10 +147,27 @@ class Shared:
         else:
             terms = [item.account for item in self._raw.terms.get(robot, ())]
         in_sums, raw = self._holdings.ranges(robot), self._raw.ranges(robot)
-        sources, known = [in_sums, raw, *terms], self._known.get(robot)
+        chosen = self._own_choice() if robot == self._robot else []
+        sources, known = [in_sums, raw, *terms, *chosen], self._known.get(robot)
         if not (known and len(known.sources) == len(sources) and all(map(is_, known.sources, sources))):
-            known = self._known[robot] = OneRobots(sources, in_sums, terms, raw)
+            known = self._known[robot] = OneRobots(sources, in_sums, terms, raw, chosen)
         return known
+
+    def _own_choice(self) -> list[Account]:
+        """The robot's own terms that a belief takes beside the sums, if its log is short."""
+        robot, holdings, raw, pending = self._robot, self._holdings, self._raw, self._delivery.pending
+        if max(holdings.last_own, self._delivery.last_pending, self._relics.last_own) <= holdings.logged:
+            return []
+        own = holdings.ranges(robot).tobytes(), raw.digest(robot), {*raw.terms.get(robot, ())}, [*pending]
+        if self._chosen[0] != (held := (*own, holdings.setbacks, self._relics.version, holdings.logged)):
+            items = [item for items in raw.by_owner[robot].values() for item in items]
+            relics = [item for item in self._relics.items() if item.owner == robot]
+            pins = {(robot, pose) for pose in raw.pins[robot]}
+            found = fullest(holdings, items, relics, pins=pins, owners={robot})
+            sums = (holdings.sums[x[0]].account(x[1]) for x in found.sides if x in holdings.skipped)
+            terms = (*sums, *(item.account for item in found.items if item.shape))
+            self._chosen = held, [account for account in terms if account.ranges[0, 0] == robot]
+        return self._chosen[1]
 
 
 def _union(ranges: Ints, more: list[Ints]) -> Ints:
