@@ -16,6 +16,7 @@ def test_a_robot_on_an_old_disk_catches_up_before_it_answers():
     table.restart(0)
     front = table.robot(0).front
     while front.is_listening(table.now_s) or front.is_fetching_map:
+        assert not front.is_fetching_map  # Only an empty disk may answer 503.
         table.run_for(0.1)
     assert 1 not in lost(before, table.snapshot(0))
 
