@@ -4,10 +4,13 @@ Full Gauss-Newton steps come first, and may go uphill for a while: in a stiff, f
 swings a tunnel into place also stretches it, and the next step undoes the stretch. A search that insists on
 going down at every step crawls there. Where the steps are small but shrink slowly they allow for `tension`,
 as Newton's would. Levenberg-Marquardt takes over only when full steps find nothing lower.
+Where neither gets there, as when a loose path is folded double, the Hessian is learnt from the steps.
 
 The factors' `curve` and `cubic` come in only near the end. A full step leaves pieces far out of shape for a
 moment, where those terms mean nothing, and their forces would throw the next step further still.
 """
+
+from collections import deque
 
 import numpy as np
 from scipy.linalg import qr
@@ -30,6 +33,7 @@ MAX_STEPS = 100
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
 DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
+SECANTS = 30  # The steps whose changes of gradient are remembered.
 CORRECTIONS = 2  # Of each, if it goes uphill.
 FRESH = 2e-5  # L is kept until an entry of J has changed by this share; variances change as much.
 STEERING = 2e-3  # The same for a factor that only gives steps, or is for a rough solve.
@@ -98,6 +102,7 @@ class _Search:
         if curved and not self.is_rough:
             self.point, self.higher_orders = self.lineariser.with_higher_orders(self.point), True
             converged = self.descend(tolerance_m)
+        converged = converged or (not self.is_rough and self.secant_steps(tolerance_m))
         if not self.is_fresh(self.point, STEERING if self.is_rough else FRESH):
             self.factorise(self.point)
         lost = self.pattern.slots[self.lost]
@@ -205,6 +210,30 @@ class _Search:
                 self.damping *= 10
             if self.steps_left <= 0:
                 break
+        return False
+
+    def secant_steps(self, tolerance_m: float) -> bool:
+        """L-BFGS on top of Jᵀ Λ J (Nocedal and Wright, "Numerical Optimization", algorithm 7.4)."""
+        point, pairs = self.point, deque[tuple[Floats, Floats]](maxlen=SECANTS)
+        self.steps_left = MAX_STEPS * 3
+        while self.steps_left > 0:
+            self.factorise(point)
+            rest, shares = -point.gradient, []
+            for move, change in reversed(pairs):
+                shares.append(move @ rest / (move @ change))
+                rest = rest - shares[-1] * change
+            step = self.sigma.times(rest)
+            for move, change in pairs:
+                step += (shares.pop() - change @ step / (move @ change)) * move
+            if _size(step) <= tolerance_m * (1 - MOST_RATIO):
+                self.point = point
+                return True
+            trial = self.moved(point, step.reshape(len(point.values), -1))
+            while not trial.cost <= point.cost + 1e-12 * abs(point.cost) and self.steps_left > 0:
+                trial = self.moved(point, (step := step / 4).reshape(len(point.values), -1))
+            if step @ (change := trial.gradient - point.gradient) > 0:
+                pairs.append((step, change))
+            point, self.point = trial, trial if trial.cost < self.point.cost else self.point
         return False
 
 
