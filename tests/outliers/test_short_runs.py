@@ -46,9 +46,10 @@ def test_a_false_survey_gives_way_to_more_than_a_run():
     assert belief.rejected == {false} and belief.frame_of((1, 0)) == MINE
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the means follow the run, and the survey is the conflict's other side"
-)
-def test_a_true_survey_wins_against_a_false_run():
+def test_a_false_run_and_a_false_survey_are_twin_worlds_and_one_answer_covers_both():
+    """Either the run is 30 m off, or the robot really is 30 m further on and the survey is off."""
     claims, closures, point = two_paths(2, [30.0, 0.0, 0.0])
-    assert belief_of(GROUP, [*claims, *closures, survey(GROUP, 1, point)]).rejected == set(closures)
+    belief = belief_of(GROUP, [*claims, *closures, rival := survey(GROUP, 1, point)])
+    assert belief.conflicts == [Conflict(tuple(closures), (rival,))]
+    gaps = belief.map().means[0] - [point, point + np.array([30.0, 0.0])]
+    assert np.einsum("ni,ij,nj->n", gaps, np.linalg.inv(belief.map().covariances[0]), gaps).max() < 6

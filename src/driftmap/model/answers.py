@@ -143,10 +143,11 @@ class Status(Heading, kw_only=True):
     peers: list[int]  # The robots in reach, over any number of hops.
     links: dict[str, Any]  # The exchange's account of neighbours and bytes.
     engine: dict[str, int]
-    disputed: list[int] = []  # This and the next three are as in a `Provenance`.
+    disputed: list[int] = []  # This and the next four are as in a `Provenance`.
     conflicts: list[dict[str, list[tuple[int, int]]]] = []
     noisy_robots: dict[int, float] = {}
     unsound: list[tuple[int, int, int]] = []
+    distrusted: list[tuple[int, int, int]] = []
 
 
 @dataclass(frozen=True)
