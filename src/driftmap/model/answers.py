@@ -148,6 +148,7 @@ class Status(Heading, kw_only=True):
     noisy_robots: dict[int, float] = {}
     unsound: list[tuple[int, int, int]] = []
     distrusted: list[tuple[int, int, int]] = []
+    left_out: list[tuple[int, int, int]] = []
 
 
 @dataclass(frozen=True)

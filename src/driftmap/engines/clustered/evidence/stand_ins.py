@@ -39,7 +39,8 @@ class _Skipped:
         # The poses to which other raw path leads, and from which it goes on.
         self.firsts, self.lasts = set[PoseKey](), set[PoseKey]()
         for item, claim, factor in ((x, c, c.factor) for x in items if x.rows for c in x.claims if c.factor):
-            is_step, is_summed = claim.kind is Kind.PIECE and factor.poses, summed.has_all(item.rows)
+            is_step = (claim.kind is Kind.PIECE or claim.odometry) and factor.poses
+            is_summed = summed.has_all(item.rows)
             if is_step and is_summed:
                 self.back[factor.poses[0]] = factor.anchor, item
                 self.ahead[factor.anchor] = factor.poses[0], item
@@ -62,10 +63,11 @@ def stand_ins(
     landmarks: Ints,
     absent: Set[PoseKey],
     hung: Mapping[PoseKey, Item],
+    is_rough: bool = False,
 ) -> Iterator[Item]:
     """For `absent` poses, for those at which raw path meets summed path, and for `hung` pins after either.
 
-    Terms and sums have the `summed` measurements, and those landmarks.
+    Terms and sums have the `summed` measurements, and those landmarks. Rough ones may end too soon.
     """
     skipped, pins = _Skipped(items, summed), set(hung)
     poses = skipped.back.keys() | skipped.ahead.keys()
@@ -81,7 +83,7 @@ def stand_ins(
         # A conditional that looks only ahead says all that the summed path beyond does.
         if not is_last and end in hung and (beyond := hung[end].window) and beyond[0] == end[1]:
             path, is_last, window = [*path, hung[end]], True, (start[1], beyond[1])
-        loose = (start,) * (not is_first) + (end,) * (not is_last)
+        loose = (start,) * (not is_first) + (end,) * (not is_last) if not is_rough else ()
         named = [tag for item in path if (factor := item.claims[0].factor) for tag in factor.landmarks]
         tags = np.intersect1d(np.array(named, dtype=np.int64), landmarks).tolist()
         if pin not in loose and (made := _conditional((*path,), pin, given, (*tags,), loose, window)):
@@ -138,7 +140,12 @@ def _conditional(
 
 
 def _rigid(claim: Claim) -> Claim:
-    """A conditional becomes a piece, which holds its landmarks too loosely to matter."""
+    """A conditional becomes a piece, which holds its landmarks too loosely to matter.
+
+    So does a step that one life doubted, since the other has summed it.
+    """
+    if claim.odometry:
+        return replace(claim, kind=Kind.PIECE, odometry=False)
     if claim.kind is not Kind.CONDITIONAL or not (factor := claim.factor):
         return claim
     hold = np.eye(size := factor.root.shape[1]) / _LOOSE_M
