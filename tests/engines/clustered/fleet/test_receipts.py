@@ -101,17 +101,23 @@ def test_copies_outlast_a_restart_of_their_keepers():
     assert meet(table, had, dead=[0, 2, OWNER]) == []
 
 
-def test_an_owner_that_restarts_still_hands_out_the_copies_that_it_made_alone():
-    table = Table({0: located(700, 0), 1: [], 2: []})
+def test_copies_that_were_made_alone_are_handed_out_with_later_ones_even_after_a_restart():
+    def copies():
+        notes = (host.disk.notes() for host in table.hosts.values())
+        return [{key for key in some if key.startswith(keeping.NOTE)} for some in notes]
+
+    log = [replace(m, t=m.t + 5) for m in located(5000, 0, at_once=False)]
+    table = Table({0: log, 1: [], 2: []})
     table.isolate(0)
-    table.rest().give(0, located(12_000, 0)[len(table.logs[0]) :])
-    table.rest().reboot(0)
+    table.run_until(110.0)
+    table.reboot(0)
     table.heal()
-    table.run_for(60.0)
-    copies = [
-        {key for key in host.disk.notes() if key.startswith(keeping.NOTE)} for host in table.hosts.values()
-    ]
-    assert len(copies[0]) > 10 and copies == [copies[0]] * 3
+    table.run_for(8.0)
+    own, *given = copies()
+    assert 0 < len(given[0]) < len(own) - 2
+    table.rest().run_for(10.0)
+    own, *given = copies()
+    assert given == [own, own]
 
 
 def test_with_no_copy_of_a_doubled_term_the_other_terms_are_believed_without_their_sum(monkeypatch):
