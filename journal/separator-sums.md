@@ -25,3 +25,10 @@ I first meant it to, as for a joint. But an owner that has only lost its archive
 Terms that earlier releases have summed name no peer, and stay as they are.
 
 **Tests.** `tests/engines/clustered/fleet/test_force_and_path.py`.
+
+## Forces follow the belief
+
+The forces on a robot's own poses went by which terms it *held*. But a belief may use a relic, or let a sum give way to another life's term. In two schedules aimed at second lives (80 and 103),
+a dead robot's closures were then in the map while their forces came and went with a cache, and a pose moved by 1.2 and 0.4 mm at a restart.
+Answers now take their forces from the belief's own choice (`evidence/in_use.py`). That alone mended only 103, because the pins' conditionals carry forces too.
+So those go by a choice as well, whenever terms overlap or relics of terms are needed. Otherwise they go by what is held, which costs no choice.

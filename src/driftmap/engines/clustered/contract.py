@@ -111,9 +111,8 @@ class Surroundings(Protocol):
         """Which of them any sum holds, wherever it is."""
 
 
-class Believed(Protocol):
-    def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
-        """Which of that robot's measurements the shared records that are in use account for."""
+class Standing(Protocol):
+    """What has become of each robot's closures."""
 
     def includes(self, robot: int, seqs: Ints) -> Bools:
         """Which of them are in use in a sum or a term: neither rejected, nor flooded as measured."""
@@ -123,6 +122,11 @@ class Believed(Protocol):
 
     def setbacks(self, robot: int) -> int:
         """A number that changes whenever a closure of that robot's may have ceased to be included."""
+
+
+class Believed(Standing, Protocol):
+    def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
+        """Which of that robot's measurements the shared records that are in use account for."""
 
     @property
     def lives(self) -> Mapping[int, int]:

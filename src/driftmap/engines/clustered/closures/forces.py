@@ -14,7 +14,7 @@ from driftmap.engines.clustered.closures.ends import (
     numbers_of,
     vectors_of,
 )
-from driftmap.engines.clustered.contract import Believed
+from driftmap.engines.clustered.contract import Standing
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -22,7 +22,7 @@ _BLOCK_POSES = 4 * PAGE_POSES  # Solved together, so that a force doesn't depend
 _NO_PAIRS = np.empty((0, 2), dtype=np.int64)
 
 
-def standing(robot: int, rows: Rows, believed: Believed) -> tuple[Bools, Bools]:
+def standing(robot: int, rows: Rows, believed: Standing) -> tuple[Bools, Bools]:
     """Which ends' closures are in the evidence, and which of them as terms.
 
     A promoted one pulls at its neighbours like any other, but its own force comes through its pins.
@@ -45,7 +45,7 @@ def forces_on(group: Group, rows: Rows, pulls: Bools) -> Floats:
     return (turns_of(group, rows).mT @ cavities(*numbers_of(rows), pulls)[2])[..., 0]
 
 
-def are_felt(robot: int, rows: Rows, found: Cavities, believed: Believed) -> Bools:
+def are_felt(robot: int, rows: Rows, found: Cavities, believed: Standing) -> Bools:
     """Which ends have drifted so far that an answer feels it.
 
     A promoted closure's force is solved for with the map. Its cavity only moves the forces of the others
@@ -86,11 +86,11 @@ class SolvedBlocks:
         self.blocks: dict[int, Solved] = {}
         self._setbacks: dict[int, int] = {}  # By the owners of those closures, as of the last check.
 
-    def rely_on(self, owners: Ints, believed: Believed) -> None:
+    def rely_on(self, owners: Ints, believed: Standing) -> None:
         for owner in set(owners.tolist()) - self._setbacks.keys():
             self._setbacks[owner] = believed.setbacks(owner)
 
-    def check(self, believed: Believed) -> None:
+    def check(self, believed: Standing) -> None:
         now = {owner: believed.setbacks(owner) for owner in self._setbacks}
         if now == self._setbacks:
             return
@@ -105,7 +105,7 @@ class EndForces:
     """Good until the next step. `solved` lasts longer."""
 
     def __init__(
-        self, group: Group, robot: int, ends: Ends, believed: Believed, solved: SolvedBlocks
+        self, group: Group, robot: int, ends: Ends, believed: Standing, solved: SolvedBlocks
     ) -> None:
         self._group, self._robot, self._ends, self._believed = group, robot, ends, believed
         self._solved = solved

@@ -1,0 +1,19 @@
+"""Frozen schedules in which a dead robot's two lives left rival terms, and a peer bears their closures.
+
+80: a term of one life is used in place of a sum of the other. 103: relics of terms are used.
+"""
+
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from driftmap.virtual.trial import Case
+from tests.virtual.test_search import require_no_violation
+
+CASES = msgspec.json.decode(Path(__file__).with_name("forces_in_use.json").read_bytes(), type=list[Case])
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: str(case.world.seed))
+def test_the_peers_poses_bear_the_forces_that_its_belief_uses(case):
+    require_no_violation(case)
