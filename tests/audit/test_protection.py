@@ -14,7 +14,7 @@ from driftmap.audit.solving.problem import MINE
 from driftmap.model import measurements as m
 from driftmap.model.answers import JointJson
 from tests.audit.test_promises import converged
-from tests.audit.worlds import gallery, spoiled
+from tests.audit.worlds import gallery, spoiled, widened
 
 TAG = np.array([14])
 
@@ -105,3 +105,17 @@ def test_true_surveys_may_lose_to_a_false_prior_that_nothing_checks_only_if_they
     answers = world.answers(evidence=world.evidence(rejected=[*(set(world.false) - {prior}), *lost]))
     verdict = converged(world, answers)
     assert verdict.held is held and (held or "rejects the true survey" in verdict.detail)
+
+
+@pytest.mark.parametrize(("off_m", "held"), [(0.0, False), (0.3, True)])
+def test_error_bars_may_cover_a_rejected_survey_only_if_it_would_do_in_place_of_one_that_is_used(off_m, held):
+    """Either of two surveys could be the false one, if the map could swing from one to the other."""
+    world = gallery(anchored=False)
+    for tag in 0, 42:
+        world.survey([0], tag)
+    pivot, far = world.landmarks[0], world.landmarks[35] - world.landmarks[0]
+    turn = off_m / np.linalg.norm(far)
+    swung = pivot + np.array([[np.cos(turn), -np.sin(turn)], [np.sin(turn), np.cos(turn)]]) @ far
+    value = swung if off_m else pivot + 1.1 * far
+    world.false.append(world.add(m.Survey, 0, landmark=35, value=value.tolist(), sigma=[0.005] * 2))
+    assert converged(world, [widened(answer, 3.0) for answer in world.answers()]).held is held

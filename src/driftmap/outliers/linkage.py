@@ -20,7 +20,7 @@ from driftmap.gaussian.solver import solve
 from driftmap.gaussian.table import Row, Table
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry import Group
-from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.axles import HELD_RAD, NO_ROBOT, Axle, loose_tie
 from driftmap.outliers.gating.chi_squared import MOST_CHI2
 from driftmap.outliers.gating.state import FINAL_STEPS
@@ -30,6 +30,7 @@ from driftmap.outliers.structure.ends import UNKNOWN_SIGMA, Ends
 from driftmap.outliers.structure.placement import fitted, fitted_in_groups
 from driftmap.outliers.structure.trilateration import is_rough
 
+_NO_NODES = np.empty(0, dtype=np.int64)
 _PLAY_M = 0.001  # Of a hinge. With less, rounding would drown what holds the roll.
 _FREE_RAD = 100.0
 _NEGLIGIBLE = 0.03  # A hinge's sigma over what a tie allows it. With more, the tie would tighten the map.
@@ -46,9 +47,12 @@ class _Linkage(NamedTuple):
     least_turn_rad: float  # No tie may hold a frame's turn more tightly.
 
 
-def linked(selection: Selection, axles: Sequence[Axle]) -> Selection:
-    """With its hinges closed, but for any linkage that doesn't fit."""
-    if len(selection.solution.loose) or not (linkages := [*_linkages(selection, axles)]):
+def linked(selection: Selection, axles: Sequence[Axle], seated: Ints = _NO_NODES) -> Selection:
+    """With its hinges closed, but for any linkage that doesn't fit.
+
+    A hinge that ranges alone hold may be at its mirror image, so it stays open unless it is `seated`.
+    """
+    if len(selection.solution.loose) or not (linkages := [*_linkages(selection, axles, seated)]):
         return selection
     if (best := _closed(selection, axles, linkages)) or len(linkages) == 1:
         return best or selection
@@ -59,7 +63,7 @@ def linked(selection: Selection, axles: Sequence[Axle]) -> Selection:
     return best or selection
 
 
-def _linkages(selection: Selection, axles: Sequence[Axle]) -> Iterator[_Linkage]:
+def _linkages(selection: Selection, axles: Sequence[Axle], seated: Ints) -> Iterator[_Linkage]:
     """Only hinges that are on a loop of frames can bear a force."""
     keys, frames, group = selection.inliers.keys, selection.inliers.frames, selection.solution.problem.group
     is_hinge = ~np.isin(keys.ids_of(keys.copies), list(selection.disputed))
@@ -69,7 +73,8 @@ def _linkages(selection: Selection, axles: Sequence[Axle]) -> Iterator[_Linkage]
     hinges = keys.find_landmarks(keys.ids_of(nodes))
     order = forest.firsts(frames[nodes] * len(frames) + hinges)
     if not forest.bridges(len(frames), frames[nodes[order]], hinges[order]).all():
-        order = order[_is_a_point(selection.solution)[nodes[order]]]
+        rough = selection.solution.problem.end_node[rough_ends(selection.solution)]
+        order = order[~np.isin(nodes[order], np.setdiff1d(rough, seated))]
     order = order[~forest.bridges(len(frames), frames[nodes[order]], hinges[order])]
     nodes, hinges = nodes[order], hinges[order]
     label = forest.joined(np.arange(len(frames)), frames[nodes], hinges)[hinges]
@@ -83,12 +88,15 @@ def _linkages(selection: Selection, axles: Sequence[Axle]) -> Iterator[_Linkage]
                 yield _Linkage(nodes[own], frames[nodes[own]], ids, points, sigma_m / most)
 
 
-def _is_a_point(solution: Solution) -> Bools:
-    """By node. One that ranges alone hold may be at its mirror image."""
+def rough_ends(solution: Solution) -> Ints:
+    """The sightings in use of each landmark that only rough ones hold."""
     problem = solution.problem
-    holds = solution.inside[problem.end_claim] & ~problem.borrowed
-    holds[problem.polar_ends] &= ~is_rough(Ends(problem), problem.polar_ends)
-    return np.bincount(problem.end_node[holds], minlength=problem.node_count) > 0
+    holds = solution.inside[problem.end_claim] & ~problem.borrowed & (problem.end_node >= problem.pose_count)
+    is_polar, is_held = problem.polar[problem.end_claim], np.zeros(problem.node_count, dtype=bool)
+    is_held[problem.end_node[holds & ~is_polar]] = True
+    if len(ends := np.flatnonzero(holds & ~is_held[problem.end_node])):
+        is_held[problem.end_node[ends[~is_rough(Ends(problem), ends)]]] = True
+    return ends[~is_held[problem.end_node[ends]]]
 
 
 def _surveyed(axles: Sequence[Axle]) -> Ints:

@@ -1,6 +1,7 @@
 """Where priors and surveys contradict each other, and no majority says which are right."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -10,7 +11,20 @@ from driftmap.audit.solving.problem import MINE, UNKNOWN, Factors, factors_of
 from driftmap.audit.solving.solution import Optimum, Solution
 from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import ANCHORS, Kind, Table
-from driftmap.model.arrays import Bools, Floats
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Bools, Floats, Ints
+
+_MOST_RIVALS = 60
+_TIE = 16.0  # In χ²: odds of 3,000 to 1.
+_LEAST_REDUNDANCY = 1e-9
+
+
+class _Linear(NamedTuple):
+    """Anchors, whitened, and padded with zeros to the size of a pose."""
+
+    variables: Ints
+    residuals: Floats
+    slopes: Floats
 
 
 def gaps_m(anchors: Factors, optimum: Optimum) -> Floats:
@@ -21,7 +35,8 @@ def gaps_m(anchors: Factors, optimum: Optimum) -> Floats:
 
 
 def contested(used: dict[Kind, Table], suspects: Suspects, solution: Solution) -> tuple[Bools, float]:
-    """The variables on which as many anchors that are set aside would pull as ones that are `used`.
+    """The variables on which as many anchors that are set aside would pull as ones that are `used`, or one
+    that would do about as well in place of one of those.
 
     Error bars there must cover both sides. Also returns the most that the other side could move anything.
     """
@@ -31,16 +46,53 @@ def contested(used: dict[Kind, Table], suspects: Suspects, solution: Solution) -
         return [factors_of(k, once(k, table), solution.variables, solution.centre) for k, table in tables]
 
     aside, group = factors(suspects.good_aside, suspects.false_aside), solution.group
-    kept, rivals = (np.concatenate([[UNKNOWN], *(f.b for f in some)]) for some in (factors(used), aside))
-    kept, rivals, out = kept[kept != UNKNOWN], rivals[rivals != UNKNOWN], np.zeros(len(solution.state), bool)
-    while len(rivals):
-        is_pulled = np.count_nonzero(solution.cross(int(rivals[0])), axis=(1, 2)) > 0
-        is_pulled[rivals[0]] = True
-        out |= is_pulled & (0 < is_pulled[kept].sum() <= is_pulled[rivals].sum())
-        rivals = rivals[~is_pulled[rivals]]
+    kept, rivals, out = (
+        _linear(factors(used), solution),
+        _linear(aside, solution),
+        np.zeros(len(solution.state), bool),
+    )
+    for n in range(0, len(rivals.variables), 1 + len(rivals.variables) // _MOST_RIVALS):
+        if not out[rivals.variables[n]]:
+            is_pulled = np.count_nonzero(solution.cross(int(rivals.variables[n])), axis=(1, 2)) > 0
+            is_even = 0 < is_pulled[kept.variables].sum() <= is_pulled[rivals.variables].sum()
+            out |= is_pulled & (is_even or _ties(kept, rivals, n, solution))
     across_m, most_m = float(np.linalg.norm(np.ptp(solution.state[1:, : group.dim], axis=0))), 0.0
     for each in aside:
         # Surveys may leave the map free to swing right round.
         turns = turns_rad(group, solution.state[each.b], each.value) if each.kind is Kind.PRIOR else 2.0
         most_m = max(most_m, float(np.max(gaps_m(each, solution) + np.minimum(turns, 2.0) * across_m)))
     return out, most_m
+
+
+def _linear(anchors: list[Factors], solution: Solution) -> _Linear:
+    """Those whose variables the solution has."""
+    dof, anchors = solution.group.dof, [each.where(each.b != UNKNOWN) for each in anchors]
+    count, first = sum(map(len, anchors)), 0
+    out = _Linear(np.zeros(count, np.int64), np.zeros((count, dof)), np.zeros((count, dof, dof)))
+    for each in filter(len, anchors):
+        residuals, _, slopes = each.linearised(solution.group, solution.state)
+        rows, first, size = slice(first, first + len(each)), first + len(each), residuals.shape[1]
+        out.variables[rows], out.residuals[rows, :size], out.slopes[rows, :size, :size] = (
+            each.b,
+            residuals,
+            slopes,
+        )
+    return out
+
+
+def _ties(kept: _Linear, rivals: _Linear, n: int, solution: Solution) -> bool:
+    """Whether that rival would add little more χ² than some anchor does, if that one were left out."""
+    variable, residual, slope = rivals.variables[n], rivals.residuals[n], rivals.slopes[n]
+    if not solution.ties.tied(np.array([variable]), MINE)[0]:
+        return False
+    one, marginals = np.eye(solution.group.dof), solution.marginals
+    taken, axes = np.linalg.eigh(kept.slopes @ marginals[kept.variables] @ kept.slopes.mT)
+    freed = axes / np.sqrt(np.maximum(1 - taken, _LEAST_REDUNDANCY))[:, None]
+    own = times(freed.mT, kept.residuals)
+    gains = slope @ solution.cross(int(variable))[kept.variables].mT @ kept.slopes.mT @ freed
+    misses, spreads = (
+        residual + times(gains, own),
+        one + slope @ marginals[variable] @ slope.T + gains @ gains.mT,
+    )
+    squares = (misses * np.linalg.solve(spreads, misses[..., None])[..., 0]).sum(axis=1)
+    return bool((squares - np.square(own).sum(axis=1) < _TIE * max(solution.fit, 1.0)).any())

@@ -13,6 +13,7 @@ import qdldl
 from scipy import sparse
 
 from driftmap.audit.solving.problem import MINE, UNKNOWN, Factors, Model, Problem
+from driftmap.audit.solving.ranges import is_a_range
 from driftmap.audit.solving.ties import components
 from driftmap.audit.tables import Kind
 from driftmap.geometry import GROUPS, Group
@@ -22,6 +23,7 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 
 _HINT_ROOT = 1e3  # An answer's pose counts as a measurement good to 1 mm and 1 mrad.
+_IGNORED = 1e-3
 _WEIGHT_SPAN = 1e4  # Weights are kept this near their median, so that a guess is never ill-conditioned.
 
 
@@ -48,6 +50,7 @@ def relaxed(problem: Problem) -> Problem:
         # The floor keeps a point at the sensor from getting an unbounded weight across its line of sight.
         away = np.column_stack([np.maximum(factors.value[:, 0], 0.5), factors.value[:, 1:]])
         root = factors.root @ problem.group.polar(problem.group.cartesian(away))[1]
+        root[is_a_range(factors)] *= _IGNORED  # Its bearing is a dummy.
         return replace(factors, model=Model.POSITION, value=problem.group.cartesian(factors.value), root=root)
 
     return replace(problem, factors=[as_positions(factors) for factors in problem.factors])

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.solution import Solution
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
@@ -47,6 +48,25 @@ def resected(state: State, matches: Ints, scale: float) -> Join | None:
     sightings = lone[given.polar[candidates.claim[lone]]]
     surveys = lone[(candidates.near[lone] == 0) & (far >= given.pose_count)]
     return _by_sightings(state, sightings, scale) or _by_surveys(state, surveys, scale)
+
+
+def as_seen(solution: Solution, ends: list[Ints], points: Floats) -> Floats:
+    """Points of another frame, moved together to where one frame's sightings of each fit best."""
+    problem, dim = solution.problem, solution.problem.group.dim
+    some = [spread(own, max(_MOST_SIGHTINGS // len(ends), 2)) for own in ends]
+    claims, own = problem.end_claim[np.concatenate(some)], np.concatenate(some)
+    factors = (problem.claims[claim].factor for claim in claims.tolist())
+    seen = _Seen(
+        solution.values[problem.anchor[claims]],
+        points.repeat([*map(len, some)], axis=0),
+        problem.end_value[own, :dim],
+        np.array([factor.root for factor in factors if factor]),
+        np.full(len(own), ASSUMED_SIGMA_M),
+    )
+    around = seen.poses[:, :dim].mean(axis=0), float(np.abs(seen.stated[:, 0]).mean() / 2)
+    return problem.group.from_local(
+        _motion(problem.group, seen, problem.group.polar_residual, *around)[0], points
+    )
 
 
 def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:

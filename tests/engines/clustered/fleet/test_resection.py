@@ -51,6 +51,5 @@ def test_it_stays_local_beside_one_wall_of_tags_since_it_may_be_on_either_side(b
     assert min(finding.smallest_ratio for finding in beside_one_wall.findings()) >= 1
 
 
-@pytest.mark.xfail(strict=True, reason="ranges that fit two mirror images shape neither frame")
 def test_ranges_to_one_wall_of_tags_shape_the_map_as_in_the_batch(beside_one_wall):
     assert beside_one_wall.findings()[0].worst_m < 0.01

@@ -1,0 +1,174 @@
+"""Takes the better side where ranges alone hold a landmark, and notes the other if it is nearly as good.
+
+From a straight path, or in space from a level one, a place and its mirror image fit the same ranges. Each is
+a minimum of the cost, and the path bends a little to suit either, so only a solve says which is the lower.
+Hinges that another frame holds in shape, such as one wall of tags, can only change sides together.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from itertools import combinations
+
+import numpy as np
+
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import batches, ints
+from driftmap.gaussian.solver import solve
+from driftmap.gaussian.tables import NOWHERE
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.axles import Axle
+from driftmap.outliers.gating.resection import as_seen
+from driftmap.outliers.gating.state import FINAL_STEPS
+from driftmap.outliers.linkage import linked, rough_ends
+from driftmap.outliers.selection import Selection
+from driftmap.outliers.structure.ends import ASSUMED_SIGMA_M
+from driftmap.outliers.structure.trilateration import APART_M
+
+# Solves; and solves times their claims and nodes. Beyond that, a side stays as odometry alone chose it.
+_MOST_SOLVES, _MOST_WORK = 64, 200_000
+_HOPELESS = 100.0  # In gates: the χ² of a mirror image that no bending of the path would redeem.
+_ROUNDING = 1e-4  # In χ².
+
+
+def sided(selection: Selection, axles: Sequence[Axle]) -> Selection:
+    """With its linkages closed, too."""
+    ends, solution = rough_ends(selection.solution), selection.solution
+    ends = ends[selection.inliers.frames[solution.problem.end_node[ends]] != NOWHERE]
+    if not len(ends) or len(solution.loose):
+        return linked(selection, axles)
+    sides = _Sides(selection, ends)
+    walls = sides.walls()
+    sides.try_flips(sorted(sides.ends.keys() - {node for wall in walls for node in wall}))
+    return sides.closed(walls, axles)
+
+
+class _Sides:
+    def __init__(self, selection: Selection, ends: Ints) -> None:
+        problem = selection.solution.problem
+        self._best, self._problem, self._dim = selection, problem, problem.group.dim
+        self.ends = {int(problem.end_node[ends[x[0]]]): ends[x] for x in batches(problem.end_node[ends])}
+        self._tie = selection.inliers.scale * gate(self._dim)
+
+    def walls(self) -> list[dict[int, int]]:
+        """For each frame with several such hinges: their nodes, and those of the frame that shares most."""
+        keys, frames = self._problem.keys, self._best.inliers.frames
+        shared: dict[tuple[int, int], dict[int, int]] = {}
+        for copy, hinge in enumerate(keys.copies.tolist(), len(frames) - len(keys.copies)):
+            own, other = (copy, hinge) if copy in self.ends else (hinge, copy)
+            is_sound = keys.landmarks[hinge - keys.pose_count] not in self._best.disputed
+            if own in self.ends and is_sound and frames[other] not in (frames[own], NOWHERE):
+                shared.setdefault((frames[own], frames[other]), {})[own] = other
+        most = {frame: wall for (frame, _), wall in sorted(shared.items(), key=lambda item: len(item[1]))}
+        return [wall for wall in most.values() if len(wall) > 1]
+
+    def try_flips(self, nodes: list[int]) -> None:
+        listed, excess = {node for node, *_ in self._best.elsewhere}, {x: self._excess(x) for x in nodes}
+        nodes = [x for x in nodes if excess[x] < (np.inf if x in listed else _HOPELESS * self._tie)]
+        nodes.sort(key=excess.__getitem__)
+        solves = min(_MOST_WORK // (len(self._problem.claims) + self._problem.node_count), _MOST_SOLVES)
+        minima = [(_chi2(self._best), self._best.inliers.values[nodes, : self._dim])]
+        for _, some in zip(range(solves), self._flips(nodes, excess), strict=False):
+            if trial := self._flipped(some):
+                minima.append((_chi2(trial), trial.inliers.values[nodes, : self._dim]))
+                if len(some) == 1 and self._is_apart(some[0], trial.inliers.values[some[0], : self._dim]):
+                    excess[some[0]] = abs(_chi2(trial) - _chi2(self._best))
+                    listed.discard(some[0])
+                if _chi2(trial) < _chi2(self._best) - _ROUNDING:
+                    self._best = trial
+        tied = np.array([points for chi2, points in minima if chi2 < _chi2(self._best) + self._tie])
+        places = [x for x in self._best.elsewhere if x[0] in listed or self._is_open(x[0], excess)]
+        for node, points in zip(nodes, tied.swapaxes(0, 1), strict=True):
+            here = self._best.inliers.values[node, : self._dim]
+            rivals = [*points, *(self._mirrored([node]) if excess[node] < self._tie else ())]
+            other = max(rivals, key=lambda point: float(np.linalg.norm(point - here)))
+            reach_m = np.linalg.norm(other - here) / 2
+            if self._is_apart(node, other) and all(
+                x[0] != node or np.linalg.norm(x[1] - other) > reach_m for x in places
+            ):
+                places.append((node, other, ASSUMED_SIGMA_M))
+        self._best = replace(self._best, elsewhere=places)
+
+    def closed(self, walls: list[dict[int, int]], axles: Sequence[Axle]) -> Selection:
+        """With each wall on its better side, if it fits on either."""
+        values, dim = self._best.inliers.values.copy(), self._dim
+        for wall in walls:
+            points = self._best.inliers.values[[*wall.values()], :dim]
+            values[[*wall], :dim] = as_seen(self._best.solution, [self.ends[node] for node in wall], points)
+        best, places = self._linked(values, axles, walls), list[tuple[int, Floats]]()
+        for nodes in map(list, walls):
+            other = values.copy()
+            other[nodes, :dim] = self._mirrored(nodes, values)
+            gain = _chi2(best) - _chi2(trial := self._linked(other, axles, walls))
+            if gain > 0:
+                best, values, other = trial, other, values
+            if abs(gain) < self._tie:
+                places += zip(nodes, other[nodes, :dim], strict=True)
+        if best is None:
+            return linked(self._best, axles)
+        more = best.solution.problem.pose_count - self._problem.pose_count  # A linkage's poses come first.
+        seated = {node + more for wall in walls for node in wall}
+        kept = [x for x in best.elsewhere if x[0] not in seated or len(places)]
+        return replace(best, elsewhere=kept + [(x + more, at, ASSUMED_SIGMA_M) for x, at in places])
+
+    def _flips(self, nodes: list[int], excess: dict[int, float]) -> Iterator[list[int]]:
+        """Each node; then, of those that tie, all and ever larger sets. A gain starts it again."""
+        start = None
+        while start is not self._best:
+            start = self._best
+            yield from ([node] for node in nodes)
+            tied = [node for node in nodes if excess[node] < self._tie]
+            sizes = [len(tied), *range(2, len(tied))] if len(tied) > 1 else []
+            for some in (some for size in sizes for some in combinations(tied, size)):
+                if start is not self._best:
+                    break
+                yield [*some]
+
+    def _is_open(self, node: int, excess: dict[int, float]) -> bool:
+        is_disputed = self._problem.keys.ids_of(ints([node]))[0] in self._best.disputed
+        return is_disputed or excess[node] < self._tie
+
+    def _is_apart(self, node: int, point: Floats) -> bool:
+        return bool(np.linalg.norm(self._best.inliers.values[node, : self._dim] - point) > APART_M)
+
+    def _mirrored(self, nodes: list[int], values: Floats | None = None) -> Floats:
+        """Through the line or plane that is nearest to the poses which see them."""
+        values = self._best.inliers.values if values is None else values
+        claims = self._problem.end_claim[np.concatenate([self.ends[node] for node in nodes])]
+        poses, points = values[self._problem.anchor[claims], : self._dim], values[nodes, : self._dim]
+        poses, middle = poses - poses.mean(axis=0), poses.mean(axis=0)
+        normal = np.linalg.eigh(poses.T @ poses)[1][:, 0]
+        return points - 2 * np.outer((points - middle) @ normal, normal)
+
+    def _excess(self, node: int) -> float:
+        """What the mirror image adds to the χ² of its sightings, from their poses as they are."""
+        problem, ends, values = self._problem, self.ends[node], self._best.inliers.values
+        if not self._is_apart(node, point := self._mirrored([node])[0]):
+            return np.inf
+        claims, stated = problem.end_claim[ends], problem.end_value[ends, : self._dim]
+        gaps = problem.group.polar_residual(
+            values[problem.anchor[claims]], np.tile(point, (len(ends), 1)), stated
+        )[0]
+        factors = (problem.claims[claim].factor for claim in claims.tolist())
+        chi2 = sum(np.square(x.root @ gap).sum() for x, gap in zip(factors, gaps, strict=True) if x)
+        return float(chi2 - self._best.solution.chi2[claims].sum())
+
+    def _flipped(self, nodes: list[int]) -> Selection | None:
+        best, values = self._best, self._best.inliers.values.copy()
+        values[nodes, : self._dim] = [self._mirrored([node])[0] for node in nodes]
+        inside = best.solution.inside & (best.inliers.frames[self._problem.anchor] != NOWHERE)
+        solution = solve(self._problem, values, inside, best.inliers.frames, max_steps=FINAL_STEPS)
+        if not solution.converged or len(solution.loose):
+            return None
+        others = best.others and best.others.carried_to(solution, np.arange(len(values)))
+        return replace(
+            best, inliers=replace(best.inliers, values=solution.values), solution=solution, others=others
+        )
+
+    def _linked(self, values: Floats, axles: Sequence[Axle], walls: list[dict[int, int]]) -> Selection | None:
+        start = replace(self._best, inliers=replace(self._best.inliers, values=values))
+        found = linked(start, axles, ints(node for wall in walls for pair in wall.items() for node in pair))
+        return None if found is start else found
+
+
+def _chi2(selection: Selection | None) -> float:
+    return 2 * selection.solution.point.cost if selection else 1e30
