@@ -228,3 +228,21 @@ def test_one_robot_with_wrong_sigmas_is_named_and_harms_no_one(group, understate
     assert belief.rejected == set(wrong) and belief.noise_scale < 1.05
     assert_same_map(belief.map(), honest.map())
     assert not belief_of(group, list(map(overconfident, [*pieces, *priors]))).noisy
+
+
+def test_a_run_is_one_mistake_however_many_poses_lie_between_its_closures():
+    laps = Laps(GROUPS[2], robots=2, poses=30)
+    laps.ring = laps.group.exp(np.arange(60)[:, None] * np.array([0.2, 0.0, 0.0]))
+    run = [laps.closure((0, 7 + k), (1, k), laps.ring[40]) for k in range(0, 20, 5)]
+    belief = belief_of(laps.group, [*laps.paths(), laps.prior(0), laps.prior(1), *run])
+    assert belief.rejected == set(run) and not belief.conflicts
+
+
+def test_misread_sightings_put_no_prior_in_question(group):
+    laps, dim = Laps(group, robots=2, poses=2), group.dim
+    first, second = laps.paths()
+    points = np.array([[3.0, 2, 1], [9, -3, 0], [25, 18, -2], [28, 5, 2]])[:, :dim]
+    paths = laps.seeing(first, dict(enumerate(points[:2]))), laps.seeing(second, {2: points[2], 3: points[3]})
+    misread = [laps.sighting((1, 0), tag, points[2 + tag]) for tag in range(2)]
+    belief = belief_of(group, [*paths, laps.prior(0), laps.prior(1), *misread])
+    assert belief.rejected == set(misread) and not belief.conflicts

@@ -6,17 +6,21 @@ decides among equals. journal/one-cost.md has the cases that fix the order of th
 """
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers.gating.runs import RUN, runs_among
+from driftmap.outliers.gating.runs import RUN
 from driftmap.outliers.gating.state import State
+from driftmap.outliers.structure import forest
+from driftmap.outliers.structure.joining import may_be_misread
 
 # In gates of a whole pose. Any two mistakes cost more than any one.
 ANCHOR = 6.0  # A prior or a survey.
 STEP = 5.7  # One that is in doubt. It ties with an anchor, and with a tag.
 TAG = 5.35  # It has moved, or a body has misread it. That is too common to put a prior in question.
 CLOSURE, FOLLOWER = 3.5, 0.5  # The first of each `RUN` in a row, and each of the others.
+RUN_M = 10.0  # Closures between two paths are in a row if both their ends are this near.
 TIE = 0.5  # Explanations that are closer than this are both covered. It is odds of 2,000 to 1, or more.
 
 
@@ -26,9 +30,12 @@ def unit_of(state: State, scale: float) -> float:
 
 
 def cost(state: State, discordant: Bools, scale: float) -> float:
-    """In gates. A point that lies between two frames is a hinge, and no mistake unless it is `discordant`."""
+    """In gates. A point between two frames is a hinge, and no mistake unless `discordant` or misread."""
     candidates, unit = state.candidates, unit_of(state, scale)
-    mistaken = np.flatnonzero(state.failed | state.across & (candidates.rigid | discordant))
+    is_mistake = state.failed | state.across & (candidates.rigid | discordant)
+    hinges = np.flatnonzero(state.across & ~is_mistake)
+    is_mistake[hinges] = may_be_misread(state.backbone, hinges, state.solution.values, state.frames)
+    mistaken = np.flatnonzero(is_mistake)
     # Sightings share one price, so each also pays for the χ² that it would have brought, and as much again.
     rows = state.backbone.problem.claim_rows[candidates.claim[~state.on & candidates.sighting]].sum()
     return float((state.tester.cost + 2 * scale * rows) / unit + prices(state, mistaken).sum())
@@ -39,11 +46,21 @@ def prices(state: State, among: Ints) -> Floats:
     candidates, price = state.candidates, _alone(state)[among]
     closures = np.flatnonzero(candidates.closure[among])
     if len(closures) > 1:
-        run = runs_among(state, among[closures])
+        run = _runs(state, among[closures])
         order = np.argsort(run, kind="stable")
         place = np.arange(len(run)) - np.searchsorted(run[order], run[order])
         price[closures[order[place % RUN > 0]]] = FOLLOWER
     return price
+
+
+def _runs(state: State, closures: Ints) -> Ints:
+    """For each, the first in its row. Neither ids nor nodes tell that, since both come at any rate."""
+    backbone = state.backbone
+    ends = np.sort(np.column_stack([state.candidates.near[closures], state.candidates.far[closures]]))
+    places = backbone.poses[ends, : backbone.given.group.dim].reshape(len(ends), -1) / RUN_M
+    points = np.hstack([places, 2 * backbone.body[ends], 2 * backbone.ends.robots_of(ends)])
+    pairs = KDTree(points).query_pairs(1.0, p=np.inf, output_type="ndarray")
+    return forest.joined(np.arange(len(closures)), *pairs.T)
 
 
 def _alone(state: State) -> Floats:

@@ -43,13 +43,13 @@ def worst_run(state: State, suspects: Bools, penalty: Floats, scale: float) -> t
 def short_runs(state: State) -> Ints:
     """By candidate: the first of its run, if that is in and has 2 to `RUN` closures; or else -1."""
     on = np.flatnonzero(state.on & state.candidates.closure)
-    run, found = runs_among(state, on), np.full(len(state.on), -1)
+    run, found = _runs_among(state, on), np.full(len(state.on), -1)
     sizes = np.bincount(run)[run]
     found[on] = np.where((sizes > 1) & (sizes <= RUN), on[run], -1)
     return found
 
 
-def runs_among(state: State, closures: Ints) -> Ints:
+def _runs_among(state: State, closures: Ints) -> Ints:
     """For each of those closures, the position of the first that it is in a row with."""
     ends = np.sort(np.stack([state.candidates.near, state.candidates.far], axis=1)[closures])
     pairs = KDTree(ends).query_pairs(RUN_GAP, p=np.inf, output_type="ndarray")
