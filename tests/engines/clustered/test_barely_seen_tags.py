@@ -59,6 +59,12 @@ def test_a_peer_is_never_too_tight_on_a_tag_that(dim, model, seen_from, odd, ahe
     assert_right_throughout(past_a_tag(dim, model, 480, seen_from, odd, ahead_m))
 
 
+@pytest.mark.parametrize("sigmas", [-1.0, 1.0])
+def test_nor_on_one_that_is_far_from_the_robot_and_near_another_tag(sigmas):
+    """The sum states it from that neighbour, so a move turns its ellipse by more than the ray turns."""
+    assert_right_throughout(past_a_tag(2, "range_bearing", 480, [20, *range(301, 480)], [20], 23.0, sigmas))
+
+
 @SENSORS
 def test_a_tag_that_leaves_just_after_a_cut_keeps_nothing_raw(dim, model):
     log = past_a_tag(dim, model, 700, [*range(150, 300), 303], [303], -10.0, sigmas=4.0)

@@ -14,17 +14,18 @@ MOST_MOVE = 0.015  # Of a landmark, over its range. A sigma across the ray goes 
 _MOST_GAIN, _MOST_STRAY_M = 1.024, 0.004  # What rounding leaves of the 5% margin, and of the centimetre.
 
 
-def serves(linearised: Fit, believed: Fit) -> bool:
-    """Both are of one chain, and in one frame."""
+def serves(linearised: Fit, believed: Fit, arms_m: Floats | float = np.inf) -> bool:
+    """Both are of one chain, and in one frame. Each landmark's stated ellipse turns on an arm that long."""
     ranges = ranges_m(linearised)
     if not (np.abs(ranges_m(believed) - ranges) <= MOST_MOVE * ranges).all():
         return False
     # A move across the ray keeps the range, but turns the ellipse, and costs d² / 2 ranges along it.
-    root = np.linalg.cholesky(information(believed) + TINY * np.eye(believed.chain.group.dim))
-    whiten = np.linalg.inv(root)
-    gains = np.linalg.eigvalsh(whiten @ information(linearised) @ whiten.mT)[:, -1]
-    strays = ((believed.points - linearised.points) ** 2).sum(axis=1) / (2 * ranges)
-    return bool((gains < _MOST_GAIN**2).all() and (strays < _MOST_STRAY_M).all())
+    stated, moves_m = information(linearised), np.linalg.norm(believed.points - linearised.points, axis=1)
+    whiten = np.linalg.inv(np.linalg.cholesky(information(believed) + TINY * np.eye(stated.shape[-1])))
+    gains = np.sqrt(np.linalg.eigvalsh(whiten @ stated @ whiten.mT)[:, -1])
+    least, most = np.sqrt(np.maximum(np.linalg.eigvalsh(stated)[:, [0, -1]], TINY)).T
+    gains = np.maximum(gains, 1 + (most / least - least / most) / 2 * moves_m / arms_m)
+    return bool((gains < _MOST_GAIN).all() and (moves_m**2 / (2 * ranges) < _MOST_STRAY_M).all())
 
 
 def information(fit: Fit) -> Floats:
