@@ -63,7 +63,7 @@ def new_drives(seed: int) -> Case:
     count, duration_s = draw.choice([3, 4, 5]), draw.choice([45, 60])
     settings = _small_mine(draw, count + 1, duration_s) | {"tags.untagged": draw.choice([0.0, 0.0, 0.5, 1.0])}
     robots, at_s = tuple(range(count)), draw.uniform(0.35, 0.5) * duration_s
-    backup_s, longest_s = draw.uniform(0.3, 0.8) * at_s, duration_s - at_s
+    backup_s, longest_s = draw.uniform(0.3, 0.75) * at_s, duration_s - at_s
     disk = draw.choice(_DISKS)
     # No mark lies within a shorter drive after the image of a running disk: see `journal/limits.md`.
     for_s = longest_s if disk == "running" else draw.choice([0.3, draw.uniform(2, longest_s), longest_s])

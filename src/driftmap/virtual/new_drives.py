@@ -33,6 +33,8 @@ class Swapped:
             drive.for_s,
             drive.disk != "empty",
         )
+        # After the image of a running disk it rests first, or else it may have shared nothing since.
+        self._end_s = drive.at_s - (3.0 if drive.disk == "running" else 0.5)
         self._new, self._offset, self._log = max(source.robots), _LATER_POSES * is_restored, cache(self._made)
 
     def __getattr__(self, name: str) -> Any:
@@ -49,14 +51,14 @@ class Swapped:
         return truth
 
     def _made(self, robot: int) -> list[Measurement]:
-        end_s = {0: self._at_s - 0.5, self._new: self._for_s}.get(robot, self._source.duration_s)
+        end_s = {0: self._end_s, self._new: self._for_s}.get(robot, self._source.duration_s)
         log = [m for m in self._source.measurements(robot) if m.t <= end_s and self._keeps(robot, m)]
         return _numbered([self._later(m) for m in log] if robot == self._new else log)
 
     def _keeps(self, robot: int, m: Measurement) -> bool:
         if not isinstance(m, Closure) or m.peer not in (0, self._new):
             return True
-        return m.peer == 0 and robot != self._new and m.t < self._at_s - 0.5
+        return m.peer == 0 and robot != self._new and m.t < self._end_s
 
     def _later(self, m: Measurement) -> Measurement:
         poses = ("from_", "to") if isinstance(m, Odometry) else () if isinstance(m, Survey) else ("pose",)

@@ -76,7 +76,7 @@ class Swap:
         for robot in 2, 3:
             table.give(robot, later(drive(600, 10 + robot, 25.0), table.now_s + 4.0))
 
-    def assert_first_drive_stands(self, *robots):
+    def assert_first_drive_stands(self, *robots, within_m=0.003):
         table = self.table
         table.run_for(30.0)
         second, table.logs[0] = table.logs[0], self.first
@@ -87,7 +87,7 @@ class Swap:
         paused = [robot for robot in table.up if robot not in robots]
         for robot in paused:
             table.hosts[robot].paused = True
-        table.assert_right()
+        table.assert_right(within_m)
         for robot in paused:
             table.resume(robot)
         table.logs[0] = second
@@ -233,3 +233,35 @@ def test_a_sound_log_keeps_its_id_and_none_takes_a_peers(new_id, why):
     table = Table({0: drive(100, 1), 1: drive(100, 2), NEW_ID: []}).rest()
     with pytest.raises(InputError, match=why):
         table.rename(0, new_id)
+
+
+def test_a_peers_waiting_closures_are_not_judged_against_the_new_drive():
+    table = Table({0: drive(300, 1), 1: drive(300, 2), NEW_ID: []}).rest()
+    table.isolate(0)
+    table.give(1, [closure(pose, 0, pose, [0, 0, 0]) for pose in range(50, 250, 40)])
+    first, table.logs[0] = table.logs[0], drive(300, 5, 3.0)
+    table.wipe(0)
+    table.restart(0)
+    table.run_for(20.0)
+    table.heal()
+    table.run_for(20.0)
+    assert not len(table.snapshot(1).evidence.rejected)
+    table.logs[0] = first
+    table.wipe(0)
+    table.restart(0)
+    table.rest().assert_exact()
+    assert not len(table.snapshot(1).evidence.rejected)
+
+
+def test_the_new_drives_closures_cease_to_pull_at_strangers_poses():
+    swap = Swap(strangers=True)
+    table, log = swap.table, drive(500, 5, 30.0)
+    pulls = [closure(pose, 2, pose + 50, [0.1, 0.1, 0], t=log[-1].t) for pose in range(40, 480, 40)]
+    swap.among_strangers()
+    swap.drive_on(0, [*log, *pulls])
+    assert not table.rest().total("closures_promoted")
+    table.reboot(2)
+    table.run_for(5.0)
+    table.heal()
+    swap.assert_first_drive_stands(1, 2, 3, within_m=3e-4)
+    swap.assert_new_id_keeps_both_drives()
