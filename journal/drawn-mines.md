@@ -28,4 +28,4 @@ All missing heights now come from one least-squares problem: the evenest grades,
 
 **Levels in 2D.** Joining in space alone would break drawings whose heights are rough, or 0 on some lines, which worked before. So heights count from 5 m, and only if that cuts no tunnel off.
 
-**Checked.** All 17 built-in scenarios give the same tags, and the same first 3,000 measurements of robot 0, as release 0.4.2.
+**Checked.** All 16 built-in scenarios give the same tags, and the same first 3,000 measurements of robot 0, as release 0.4.2.

@@ -1,4 +1,4 @@
-# A noisy robot's map differs from its peers' (open)
+# A noisy robot's map differs from its peers'
 
 **Found by** the fixer of [noisy robots](bug-noisy-robot.md), a model.
 
@@ -7,4 +7,6 @@
 **Why it stays.** If it rejected them too, it would drive on odometry alone, and have no poses at all where they are in pieces. Taking tags from its peers' belief and poses from its
 own would put two beliefs in one snapshot. The fix is evidence that can state a weight, which changes the interface. None was tried.
 
-**Tests.** `tests/engines/clustered/fleet/test_noisy_own_map.py`, with an expected failure.
+**Tests.** `tests/engines/clustered/fleet/test_noisy_own_map.py`.
+
+**Closed since:** it [leaves them out too, and issues its steps apart](../noisy-robots.md).

@@ -1,8 +1,11 @@
 """A robot that is named as noisy, beside its peers."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from driftmap.audit.checks.sameness import same_belief
+from driftmap.model.measurements import Odometry, Sighting
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_noisy_robots import understating
@@ -20,6 +23,53 @@ def test_its_map_is_the_batch_solution_of_the_evidence_that_it_states(table):
     assert own.compared and not own.faults and own.worst_m < 0.01 and own.smallest_ratio >= 1
 
 
-@pytest.mark.xfail(strict=True, reason="it keeps its own sightings, which its peers reject")
 def test_a_noisy_robot_has_the_map_that_its_peers_have(table):
     assert same_belief(table.snapshot(0), table.snapshot(2)) is None
+
+
+def sound(dim, robot):
+    return with_prior(dim, drive(dim, 300, robot, step_m=0.1, spacing_m=4.0))
+
+
+def too_far(log, factor):
+    return [
+        replace(m, value=[factor * m.value[0], *m.value[1:]]) if isinstance(m, Sighting) else m for m in log
+    ]
+
+
+def too_sure(log, factor):
+    return [replace(m, sigma=[x / factor for x in m.sigma]) for m in log]
+
+
+@pytest.mark.parametrize(
+    ("dim", "peers", "flaw", "factor"),
+    [
+        (2, 2, too_far, 1.8),
+        (2, 2, too_far, 1.1),
+        (2, 1, too_far, 0.8),
+        (3, 2, too_far, 1.25),
+        (2, 2, too_sure, 10),
+    ],
+)
+def test_all_leave_out_its_sightings_and_nothing_else_and_its_poses_cover_the_truth(dim, peers, flaw, factor):
+    log = flaw(sound(dim, 2), factor)
+    table = Table({robot: sound(dim, robot) for robot in range(peers)} | {2: log}).rest()
+    own, sightings = table.snapshot(2), [[2, m.seq] for m in log if isinstance(m, Sighting)]
+    assert table.status(0).noisy_robots.keys() == table.status(2).noisy_robots.keys() == {2}
+    assert own.evidence.rejected.tolist() == sightings and same_belief(table.snapshot(0), own) is None
+    assert own.poses.frames == ["mine"] * 15
+    gaps = own.poses.means[:, :dim] - 0.1 * own.poses.ids[:, None] * np.eye(dim)[0]
+    assert (gaps[:, None] @ np.linalg.solve(own.poses.covariances[:, :dim, :dim], gaps[..., None])).max() < 16
+    assert all(each.compared and not each.faults and each.worst_m < 0.003 for each in table.findings())
+    table.reboot(2)
+    assert table.settle(30.0) is not None
+    table.assert_same(own)
+
+
+@pytest.mark.parametrize("factor", [0.9, 1.1])
+def test_a_wrong_wheel_radius_is_not_taken_for_a_wrong_tag_size(factor):
+    log = [
+        replace(m, value=[factor * m.value[0], *m.value[1:]]) if isinstance(m, Odometry) else m
+        for m in sound(2, 2)
+    ]
+    assert not Table({0: sound(2, 0), 1: sound(2, 1), 2: log}).rest().status(0).noisy_robots
