@@ -4,14 +4,21 @@ import numpy as np
 
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import batches, ints
 from driftmap.model.arrays import Ints
 from driftmap.outliers.gating.chi_squared import MOST_CHI2
 from driftmap.outliers.gating.growth import Growth
+from driftmap.outliers.gating.noise import SURE_SIGMAS
 from driftmap.outliers.gating.score_test import chi2_of_moves, chi2_of_tracks, squared_pulls
 from driftmap.outliers.structure import forest
 
 # A sum's landmark is tested if it pulls this hard, as a χ² with its neighbours held still.
 LOCAL_CHI2 = 3.0
+FALSE_ALARM = 1e-9
+FEWEST_TRACKS, RARE = (
+    5,
+    0.02,
+)  # To show how long a robot's tails are; and the share that may be of moved tags.
 
 
 def misfitting_ends(growth: Growth) -> Ints:
@@ -43,11 +50,42 @@ def two_placed(growth: Growth) -> Ints:
     )
 
 
-def is_borne(growth: Growth, landmarks: Ints) -> bool:
-    """Whether an association of one of those is in only by the allowance for long tails."""
+def pulled_apart(growth: Growth) -> Ints:
+    """The nodes of the landmarks that one robot's pieces, taken together, put somewhere else than the rest.
+
+    Each piece alone may pass for one of the long tails that real sensors have. But then that robot's other
+    tags show such tails too, so this counts only where they don't. A moved tag strains those beside it less.
+    """
+    backbone, given, ends = growth.backbone, growth.backbone.given, growth.backbone.holding
+    if growth.drift > 1 or not len(borne := _borne(growth)):
+        return ends[:0]
+    claim, landmark, dim = given.end_claim[ends], given.end_node[ends], given.group.dim
+    is_raw = given.of_kind(Kind.PIECE)[claim] & ~backbone.ends.trusted[claim]
+    labels = backbone.ends.robots_of(given.anchor[claim[is_raw]]) * given.node_count + landmark[is_raw]
+    keys, track, sizes = np.unique(labels, return_inverse=True, return_counts=True)
+    robots, landmarks = np.divmod(keys, given.node_count)
+    is_shared, found = sizes < np.bincount(landmark)[landmarks], []
+    if not np.isin(landmarks[is_shared], borne).any():
+        return ends[:0]
+    chi2 = chi2_of_tracks(growth.state.tester, ends[is_raw], track)[is_shared] / growth.scale
+    for own in (own for own in batches(robots[is_shared]) if len(own) >= FEWEST_TRACKS):
+        error = 1 + SURE_SIGMAS * (2 / len(own)) ** 0.5
+        tails = max(float(np.median(chi2[own])) / gate(dim, 0.5) / error, 1.0)
+        is_rare = np.count_nonzero(chi2[own] > gate(dim)) <= dim + 1 + RARE * len(own)
+        if is_rare and chi2[own].max() > tails * gate(dim, FALSE_ALARM):
+            found.append(landmarks[is_shared][own[chi2[own].argmax()]])
+    return np.intersect1d(ints(found), borne)
+
+
+def _borne(growth: Growth) -> Ints:
+    """The nodes of the landmarks with an association that is in only by the allowance for long tails."""
     state, candidates = growth.state, growth.candidates
-    theirs = state.on & (candidates.end < 0) & np.isin(growth.backbone.landmark[candidates.far], landmarks)
-    return bool((state.tests.chi2 > growth.scale * growth.limit)[theirs].any())
+    borne = state.on & (candidates.end < 0) & (state.tests.chi2 > growth.scale * growth.limit)
+    return growth.backbone.landmark[candidates.far[borne]]
+
+
+def is_borne(growth: Growth, landmarks: Ints) -> bool:
+    return bool(np.isin(landmarks, _borne(growth)).any())
 
 
 def sharing_ends(growth: Growth, landmarks: Ints) -> Ints:
