@@ -5,9 +5,12 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.audit.checks.sameness import same_belief
+from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.model.measurements import Odometry, Sighting
+from driftmap.virtual import VirtualFleet
+from driftmap.virtual.twin import Watching
 from tests.engines.clustered.drives import drive
-from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.table import Logs, Table
 from tests.engines.clustered.fleet.test_noisy_robots import understating
 from tests.engines.clustered.owner import with_prior
 
@@ -73,3 +76,12 @@ def test_a_wrong_wheel_radius_is_not_taken_for_a_wrong_tag_size(factor):
         for m in sound(2, 2)
     ]
     assert not Table({0: sound(2, 0), 1: sound(2, 1), 2: log}).rest().status(0).noisy_robots
+
+
+def test_a_query_does_not_change_what_a_noisy_robot_sends():
+    logs = {0: sound(2, 0), 1: sound(2, 1), 2: too_sure(sound(2, 2), 10)}
+    fleet = VirtualFleet(Logs(logs, None), Watching(ClusteredEngine, twinned=2), 0, feed_s=0.5)
+    for _ in range(25):
+        fleet.run_for(1.0)
+        fleet.snapshot(2)
+    assert fleet.status(2).noisy_robots.keys() == {2}
