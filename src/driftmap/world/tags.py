@@ -18,6 +18,7 @@ from driftmap.world.scenario import Scenario
 from driftmap.world.spans import expanded
 
 ON_A_WALL_M = 2 * WALL_M  # A tag that is further from every centre line is in no tunnel.
+IN_A_MOUTH_M = 0.8  # So near the centre line of a side tunnel, there is no wall to hang one on.
 SAME_TAG_M = 0.01
 NEAREST_M = 1.8  # Where tunnels meet, a tag may stand in the way; it is not sighted from this close.
 BLUNDER_M = (2.0, 5.0)
@@ -51,6 +52,8 @@ class Tags:
             errors: Floats = rng.normal(size=(len(self.ids), dim))
         else:
             ids, positions = tags_along(drawing.lines, drawing.meetings, scenario.tags, chance.of("tags"))
+            has_wall = mine.nearest(positions[:, :dim])[2] > IN_A_MOUTH_M
+            ids, positions = ids[has_wall], positions[has_wall]
             if hung:
                 ids, positions = _with_earlier(ids, positions[:, :dim], hung, scenario, mine)
             self._hang(ids, positions[:, :dim])
