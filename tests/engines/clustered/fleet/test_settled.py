@@ -151,10 +151,9 @@ def test_a_peers_clock_that_was_ahead_for_a_moment_does_not_keep_its_evidence_yo
     assert 300 < table.snapshot(1).peer_age_s == table.status(1).peer_age_s < 310
 
 
-def closure_to_a_cut_log():
+def closure_to_a_cut_log(log, kept=70):
     """Robot 1 has shared raw path, and comes back on a disk that has only the start of the piece."""
-    log = untagged(200, 1)
-    table = Table({0: located(100, 0), 1: log[:70]}).rest()
+    table = Table({0: located(100, 0), 1: log[:kept]}).rest()
     disk = table.backup(1)
     disk.archive = type(disk.archive)()
     table = Table({0: located(100, 0), 1: log}).rest()
@@ -165,14 +164,17 @@ def closure_to_a_cut_log():
     return table
 
 
-def test_a_closure_that_waits_for_lost_path_stalls_every_robot():
-    table = closure_to_a_cut_log()
+def test_a_closure_that_waits_for_lost_path_stalls_every_robot(monkeypatch):
+    """Among tags, no record says how the lost part of the piece would move that pose."""
+    monkeypatch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: True)
+    log = located(200, 1)
+    table = closure_to_a_cut_log(log, kept=next(m.seq for m in log if getattr(m, "to", 0) == 55))
     assert [table.status(robot).state for robot in table.up] == ["stalled"] * 2
+    assert table.status(0).left_out == [(0, len(table.logs[0]) - 1, len(table.logs[0]) - 1)]
 
 
-@pytest.mark.xfail(strict=True, reason="a raw piece can't be cut at a pin once the log has lost its end")
 def test_that_closure_is_used_since_its_pose_is_still_in_the_log():
-    table = closure_to_a_cut_log()
+    table = closure_to_a_cut_log(untagged(200, 1))
     assert table.included(0)[0] == [[0, len(table.logs[0]) - 1]]
 
 

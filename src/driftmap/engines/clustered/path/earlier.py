@@ -61,14 +61,14 @@ class EarlierRecords:
 
     def _has_piece(self, piece: RawPiece, last_seq: int) -> bool:
         """Its checksum is of the whole, so until the log has all of it, only the seqs are compared."""
-        store = self._store
-        first, last = store.number_from(piece.draft.first), store.number_from(piece.draft.last)
+        store, (stated, first) = self._store, pieces.checksum_of(piece.draft.first, piece.draft.body)
+        is_remainder = first < piece.draft.first
+        first, last = store.number_from(first), store.number_from(piece.draft.last)
         if first > (last := min(last, store.newest)):
             return False
         chain = store.chain(max(first - 1, store.run_of(last)[0]), last)
         held = without(piece.ranges, np.array([[last_seq + 1, 2**63 - 2]]))
         if len(without(held, ranges_of(chain.seqs))):
             return False
-        return bool(piece.ranges[-1, 1] > last_seq) or checksum(chain, held) == pieces.checksum_of(
-            piece.draft.body
-        )
+        checked = ranges_of(chain.steps.seqs) if is_remainder else held
+        return bool(piece.ranges[-1, 1] > last_seq) or checksum(chain, checked) == stated

@@ -50,15 +50,17 @@ class Piece:
     expansion: Expansion | None = None
     singles: list[Single] = field(default_factory=list)
     ties: tuple[tuple[int, int], ...] = ()  # As in a `Statement`.
+    checked_from: int | None = None  # The checksum is of all from that pose on, if it is an earlier piece's.
 
 
 def draft(piece: Piece) -> Draft:
     cover, factor = piece.cover, piece.expansion
     seq = min([*cover.ranges[:1, 0].tolist(), *(single.seq for single in piece.singles)], default=0)
     ticks = int(cover.taken_s * rounding.TICKS_PER_S)
+    back = [] if piece.checked_from is None else [piece.first - piece.checked_from]
     columns: list[Ints | list[int]] = [
         [ticks, *(number for pose, step in piece.ties for number in (pose - piece.first, step - seq))],
-        [piece.checksum, seq, factor is not None],
+        [piece.checksum, seq, factor is not None, *back],
         rounding.gaps(cover.ranges - seq),
         rounding.gaps(cover.rejected - seq),
     ]
@@ -81,13 +83,15 @@ def draft(piece: Piece) -> Draft:
     return Draft(Subject.PIECE, piece.first, piece.last, body)
 
 
-def checksum_of(body: bytes) -> int:
-    return int(bits.unpack(body)[1][0])
+def checksum_of(first: int, body: bytes) -> tuple[int, int]:
+    """Of a piece that starts at that pose, and the first pose that the checksum covers."""
+    checksum, _, _, *back = bits.unpack(body)[1].tolist()
+    return checksum, first - sum(back)
 
 
 def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> list[Statement]:
     ticks, head, ranges, rejected, *columns = bits.unpack(body)
-    (_, seq, has_factor), taken_s = head.tolist(), int(ticks[0]) / rounding.TICKS_PER_S
+    (_, seq, has_factor), taken_s = head[:3].tolist(), int(ticks[0]) / rounding.TICKS_PER_S
     newest_s = taken_s if has_factor and len(ranges) else -np.inf  # A factor may only bring a pose.
     cover = Cover(seq + ranges.cumsum().reshape(-1, 2), seq + rejected.cumsum(), newest_s)
     claim = _claim(group, owner, first, last, columns) if has_factor else None
