@@ -85,6 +85,12 @@ class OtherAnswers:
         other._forces = [(renumbered @ held, gives) for held, gives in self._forces]
         return other
 
+    def joined(self, other: "OtherAnswers | None") -> "OtherAnswers":
+        """With those of more conflicts in the same solution."""
+        both = copy.copy(self)
+        both._forces = self._forces + (other._forces if other else [])
+        return both
+
     def moves(self) -> Iterator[Floats]:
         """By conflict: a column for each rival, with a row for each slot."""
         return (self._sigma.times(held @ gives) for held, gives in self._forces)

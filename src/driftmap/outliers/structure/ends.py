@@ -49,6 +49,7 @@ class Ends:
         # By claim: a piece that is one step, and measures no axis of it.
         self.void_steps = is_void & problem.of_kind(Kind.PIECE) & (np.diff(problem.end_start) == 1)
         self.void_steps[problem.end_claim[self.is_point]] = False
+        self.void_steps |= np.array([claim.is_broken for claim in problem.claims], dtype=bool)
         # The rows that are lengths within a body, and their ends.
         lengths = np.flatnonzero(
             (problem.tables.kind == Row.LENGTH.value) & ~problem.borrowed[problem.tables.ends[:, 0]]

@@ -1,8 +1,13 @@
 """Odometry stands still, spins, slides or jumps for a stretch of steps."""
 
+import numpy as np
 import pytest
 
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.model.measurements import Odometry, Sighting, Survey
 from tests.engines.clustered.fleet.rides import Ride
+from tests.engines.clustered.fleet.table import renumbered
 
 
 def rejected(table, robot=0):
@@ -36,3 +41,68 @@ def test_two_small_jumps_with_one_tag_in_view_are_rejected_and_the_tag_is_not_di
     assert rejected(table) == [[0, seq] for seq in ride.false_steps]
     assert ride.misses(table) < 4.5
     assert not len(table.snapshot(0).landmarks.disputed)
+
+
+@pytest.mark.parametrize(
+    "ride",
+    [
+        Ride("lift", dim=3, blind=0),
+        Ride("lift", steps=3, blind=5, pace_m=0.2),
+        Ride("lift", steps=200, blind=20),  # It spans a cut.
+        Ride("return", blind=5),
+        Ride("stuck", steps=50, blind=0),
+        Ride("spin", blind=20),
+        Ride("slide", dim=3, steps=60, blind=20),
+    ],
+    ids=repr,
+)
+def test_agreeing_surveys_win_against_a_stretch_that_no_tag_spans(ride):
+    table = ride.table().rest()
+    assert rejected(table) == rejected(table, 1)
+    assert [type(ride.logs[robot][seq]) for robot, seq in rejected(table)] == [Odometry]
+    assert table.status(0).conflicts and table.status(1).conflicts
+    assert ride.misses(table) < 4.5
+    tags = table.snapshot(1).landmarks
+    surveyed = np.isin(tags.ids, [m.landmark for m in ride.logs[0] if isinstance(m, Survey)])
+    assert np.trace(tags.covariances[surveyed], axis1=1, axis2=2).max() < 0.02**2
+    assert all(x.worst_m < 0.003 and x.smallest_ratio >= 1 and not x.faults for x in table.findings())
+
+
+@pytest.mark.parametrize("beyond", ["prior", "closures", "known tags"])
+@pytest.mark.parametrize("fault", ["lift", "stuck"])
+def test_one_prior_against_a_stand_is_a_conflict_and_is_covered(fault, beyond):
+    ride = Ride(fault, beyond=beyond, blind=20, tags=beyond != "closures")
+    table = ride.table().rest()
+    assert table.status(0).conflicts and table.status(1).conflicts
+    assert ride.misses(table) < 4.5
+
+
+def test_a_stand_that_tags_refute_where_it_begins_is_cut_off_where_it_goes_on_unseen():
+    ride = Ride("stuck", steps=250)
+    log = [m for m in ride.logs[0] if not (isinstance(m, Sighting) and 75 < m.pose < 330)]
+    ride.logs[0] = renumbered(log)
+    table = ride.table().rest()
+    assert {seq for _, seq in rejected(table)} <= set(ride.false_steps)
+    assert ride.misses(table) < 4.5
+
+
+def test_and_where_it_began_unseen_if_they_refute_its_end():
+    ride = Ride("stuck", steps=250, beyond="nothing")
+    ride.logs[0] = renumbered(
+        [m for m in ride.logs[0] if not (isinstance(m, Sighting) and 65 < m.pose < 315)]
+    )
+    table = ride.table().rest()
+    assert {seq for _, seq in rejected(table)} <= set(ride.false_steps)
+    assert ride.misses(table) < 4.5
+
+
+@pytest.mark.parametrize("blind", [None, 5])
+def test_a_robot_that_truly_parks_loses_nothing(blind):
+    table = Ride("park", steps=100, blind=blind).table().rest()
+    assert not rejected(table) and not table.status(0).conflicts
+    table.assert_exact()
+
+
+def test_it_keeps_no_path_raw_if_it_sees_tags_meanwhile():
+    ride = Ride("park", steps=400, pace_m=0.05, before=300, after=300, reach_m=10.0)
+    assert (0, topic_of(Subject.PIECE, 2)) not in {(x.owner, x.topic) for x in ride.table().rest().records}

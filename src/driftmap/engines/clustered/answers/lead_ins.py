@@ -21,12 +21,12 @@ from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 _AT_ONCE = 300  # Poses.
 
 
-class LeadIn(NamedTuple):
-    prior: int  # Seqs.
-    step: int  # The first after it.
-    first: int  # Pose ids. The last is the tested one.
+class Doubt(NamedTuple):
+    """Poses of which any may be out by so much, since it isn't known which of their steps is false."""
+
+    first: int  # Pose ids. The last is not one of them.
     last: int
-    position: Floats  # Of the prior's pose, as believed.
+    position: Floats  # Where that is, as believed.
     gap_m: float
     gap_rad: float
 
@@ -39,6 +39,20 @@ class LeadIn(NamedTuple):
         )
         sizes[(ids < self.first) | (ids >= self.last)] = 0.0
         return sizes[:, :, None] ** 2 / COVERED * np.eye(dof)
+
+
+class LeadIn(NamedTuple):
+    prior: int  # Seqs.
+    step: int  # The first after it.
+    doubt: Doubt
+
+
+def in_stretches(robot: int, belief: Belief, dim: int) -> Iterator[Doubt]:
+    """The same for that robot's poses within the stretches of odometry that the belief has in a conflict."""
+    for claim, error in belief.stretches:
+        if (x := claim.factor) and x.anchor[0] == robot and belief.frame_of(x.poses[0]):
+            gaps = (float(np.linalg.norm(gap)) for gap in np.split(error, [dim]))
+            yield Doubt(x.anchor[1] + 1, x.poses[0][1] + 1, belief.poses(x.poses)[0, :dim], *gaps)
 
 
 def lead_ins(path: Path, belief: Belief, forces: Forces) -> Iterator[LeadIn]:
@@ -65,7 +79,7 @@ def lead_ins(path: Path, belief: Belief, forces: Forces) -> Iterator[LeadIn]:
             gaps = np.split(group.difference(prior.pose_values[0], believed) * is_measured, [group.dim])
             step = int(store.chain(number, number + 1).steps.seqs[0])
             gap_m, gap_rad = (float(np.linalg.norm(gap)) for gap in gaps)
-            yield LeadIn(claim.name[2], step, first, last, believed[: group.dim], gap_m, gap_rad)
+            yield LeadIn(claim.name[2], step, Doubt(first, last, believed[: group.dim], gap_m, gap_rad))
 
 
 def _first_sighted(store: Store, start: int, stop: int) -> int:

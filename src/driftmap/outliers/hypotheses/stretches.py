@@ -1,0 +1,228 @@
+"""Finds the stretches of odometry that may be why some claims fail, or why a loop doesn't close.
+
+A *stretch* is a piece with no landmarks, so that nothing has tested its steps. To the rest of the graph,
+doing without any one of them is the same as doing without all. A *stand* is a stretch that says that its
+robot stood still, as it does in a lift. Any number of stands may be one mistake, since they share the lift.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import batches, ints
+from driftmap.gaussian.solution import Solution
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, FOLLOWER, STEP, TIE, prices
+from driftmap.outliers.gating.growth import Growth
+from driftmap.outliers.gating.strain import Strained, freed_of, strained
+from driftmap.outliers.structure import forest
+
+# The prices of a false stretch. A stand ties with one prior or survey, and any other with two.
+STAND, DRIVE = STEP, 2 * ANCHOR + TIE / 2
+_NEIGHBOURS = 8
+_ALIKE, _RIGID = (
+    0.25,
+    0.01,
+)  # Two errors differ by less than the first share, or their distance by the second.
+_NO_EFFECT = 1e-6  # In sigmas of one claim, for a sigma of another.
+_NONE = np.empty(0, dtype=np.int64)
+
+
+class Rival(NamedTuple):
+    """The explanation that some stretches are false. All are claims."""
+
+    cut: Ints  # Those to do without.
+    series: Ints  # They, and any that would do as well.
+    opposed: Ints  # The measurements that fail by them.
+    price: float
+    least: float  # The fall in cost, before that price, from which it has to be covered.
+    doubts: list[Strained]  # How the map would move, if they are kept and this is true.
+    unchecked: (
+        Ints  # If they are stands: those of the same robots that nothing tests, which may be lifts too.
+    )
+    understated: float = 1.0  # How many times the stated variance of paths would let those closures pass.
+
+
+def rivals_of(growth: Growth) -> list[Rival]:
+    """Likeliest first."""
+    solution, given = growth.state.solution, growth.backbone.given
+    is_bare = given.of_kind(Kind.PIECE) & (np.diff(given.end_start) == 1)
+    is_bare &= solution.inside[: len(given.claims)]
+    ends = np.flatnonzero(is_bare[given.end_claim] & growth.backbone.ends.rigid)
+    poses, anchors = given.keys.poses, growth.backbone.ends.anchor
+    ends = ints(end for end in ends.tolist() if poses[anchors[end]][0] == poses[given.end_node[end]][0])
+    if not len(ends):
+        return []
+    stretches, problem = given.end_claim[ends], solution.problem
+    is_tie = solution.inside[problem.end_claim] & ~np.isin(problem.end_claim, stretches)
+    firsts = problem.end_node[problem.end_start[problem.end_claim]]  # An amendment has no anchor.
+    hubs = np.where(
+        problem.of_kind(Kind.AMENDMENT)[problem.end_claim], firsts, problem.anchor[problem.end_claim]
+    )
+    part = forest.joined(np.arange(problem.node_count), hubs[is_tie], problem.end_node[is_tie])
+    links = part[np.stack([problem.anchor[stretches], problem.end_node[ends]])]
+    graph = _Graph(growth, part, stretches, links, _are_stands(growth, ends))
+    return [*graph.in_loops(), *filter(None, (graph.against(*group) for group in _agreeing(growth)))]
+
+
+def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
+    """Each of those stretches, giving way as the opposed claims need: as it best can, and by a shift."""
+    dim, dof = solution.problem.group.dim, solution.problem.group.dof
+    jacobian, residual = solution.whitened(opposed)
+    effects = solution.sigma.between(jacobian, solution.whitened(series)[0])
+    effects = effects.reshape(len(residual), len(series), dof).transpose(1, 0, 2)
+    effects[np.abs(effects).max(axis=(1, 2)) < _NO_EFFECT] = 0
+    shifts = roots_of(solution, series)[:, :, :dim]
+    return [
+        Strained(series, -np.linalg.pinv(effects, rcond=1e-9) @ residual),
+        Strained(series, -(shifts @ np.linalg.pinv(effects @ shifts, rcond=1e-9)) @ residual),
+    ]
+
+
+def errors_of(solution: Solution, doubted: Strained) -> Iterator[tuple[Claim, Floats]]:
+    """Each of those stretches, with the error in its motion for which it gives way."""
+    gives = doubted.gives[:, : solution.problem.group.dof, None]
+    errors = np.linalg.solve(roots_of(solution, doubted.claims), gives)[..., 0]
+    return zip((solution.problem.claims[at] for at in doubted.claims.tolist()), errors, strict=True)
+
+
+def roots_of(solution: Solution, stretches: Ints) -> Floats:
+    numbers, dof = solution.problem.numbers, solution.problem.group.dof
+    return numbers.root[numbers.root_start[stretches, None] + np.arange(dof * dof)].reshape(-1, dof, dof)
+
+
+def _are_stands(growth: Growth, ends: Ints) -> Bools:
+    """Whether each has moved by less than a sigma a step."""
+    given, group = growth.backbone.given, growth.problem.group
+    moves = group.difference(group.identity(), growth.backbone.ends.value[ends])
+    squares = ((roots_of(growth.state.solution, given.end_claim[ends]) @ moves[..., None]) ** 2).sum(
+        axis=(1, 2)
+    )
+    ids = np.array([pose for _, pose in given.keys.poses])
+    return squares < gate(group.dof, 0.02) + np.abs(
+        ids[given.end_node[ends]] - ids[growth.backbone.ends.anchor[ends]]
+    )
+
+
+def _agreeing(growth: Growth) -> Iterator[tuple[Ints, Ints]]:
+    """Groups of failed candidates that one rigid motion might mend, with the nodes on its two sides.
+
+    It only says what to try, so it goes by how alike their errors are, and needs no covariance.
+    """
+    candidates, out = growth.candidates, np.flatnonzero(growth.state.failed)
+    if not len(out):
+        return
+    stated, believed = growth.backbone.matched_points(growth.state.solution.values, out)
+    errors, middles = stated - believed, (stated + believed) / 2
+    near = KDTree(middles).query(middles, [*range(1, min(_NEIGHBOURS, len(out)) + 1)])[1]
+    one, other = np.arange(len(out)).repeat(near.shape[1]), near.ravel()
+    is_anchor, sizes_m = candidates.near[out] == 0, np.linalg.norm(errors, axis=1)
+    signs = np.where((errors[one] * errors[other]).sum(axis=1) < 0, -1.0, 1.0)[:, None]
+    apart_m = [np.linalg.norm(points[one] - points[other], axis=1) for points in (stated, believed)]
+    agree = np.where(
+        is_anchor[one] & is_anchor[other],
+        np.abs(np.subtract(*apart_m))
+        < _RIGID * apart_m[0] + _ALIKE * np.minimum(sizes_m[one], sizes_m[other]),
+        np.linalg.norm(errors[one] - signs * errors[other], axis=1) < _ALIKE * sizes_m[one],
+    )
+    groups = batches(forest.joined(np.arange(len(out)), one[agree], other[agree]))
+    for group in sorted(groups, key=len, reverse=True):
+        sides = np.stack([candidates.near[out[group]], candidates.far[out[group]]])
+        if is_anchor[group].any() or len(np.unique(growth.backbone.landmark[sides[1]])) > 1:
+            is_turned = (errors[group] @ errors[group[is_anchor[group].argmax()]] < 0) & ~is_anchor[group]
+            yield out[group], np.where(is_turned, sides[::-1], sides)
+
+
+class _Graph(NamedTuple):
+    """The parts that everything else holds together, and the stretches between them."""
+
+    growth: Growth
+    part: Ints  # By node.
+    stretches: Ints
+    links: Ints  # (2, n) of parts.
+    stands: Bools
+
+    def in_loops(self) -> Iterator[Rival]:
+        """Those that would mend a loop of what is in. Stands are in doubt as soon as they fail their gate."""
+        solution, scale = self.growth.state.solution, max(self.growth.scale, self.growth.drift)
+        stands, chi2 = freed_of(solution, self.stretches[self.stands])
+        is_failing = chi2 > scale * gate(solution.problem.group.dof)
+        pieces = strained(solution, scale)
+        is_bare = np.isin(pieces.claims, self.stretches[~self.stands])
+        for (claims, gives), chosen, price in (stands, is_failing, STAND), (pieces, is_bare, DRIVE):
+            is_suspect = np.isin(self.stretches, claims[chosen])
+            order = np.argsort(is_suspect, kind="stable")
+            spare = order[~forest.spanning(len(self.part), *self.links[:, order])]
+            if len(cut := self.stretches[spare[is_suspect[spare]]]):
+                doubts = [Strained(claims[chosen], gives[chosen])]
+                yield Rival(
+                    cut if price == STAND else cut[:1],
+                    claims[chosen],
+                    _NONE,
+                    price,
+                    -np.inf,
+                    doubts,
+                    self._unchecked(cut),
+                )
+
+    def against(self, group: Ints, sides: Ints) -> Rival | None:
+        """Any stands, or else the one stretch, without which those candidates would lie between two parts."""
+        growth, sides = self.growth, self.part[sides]
+        is_across = sides[0] != sides[1]
+        group, sides = group[is_across], sides[:, is_across]
+        worth = prices(growth.state, group).sum()
+        for may_go, price, least in (
+            (self.stands, STAND, CLOSURE + FOLLOWER / 2),
+            (np.ones_like(self.stands), DRIVE, ANCHOR + TIE),
+        ):
+            if worth > least and (found := self._parting(sides, may_go, price == STAND)):
+                cut, series = (self.stretches[some] for some in found)
+                claims, solution = growth.candidates.claim[group], growth.state.solution
+                are_closures = price == DRIVE and growth.candidates.closure[group].all()
+                understated = np.median(growth.state.tests.chi2[group]) / solution.problem.group.dof
+                stated, doubts = claims[growth.candidates.end[group] >= 0], giving(solution, series, claims)
+                return Rival(
+                    cut,
+                    series,
+                    stated,
+                    price,
+                    least,
+                    doubts,
+                    self._unchecked(cut),
+                    understated if are_closures else 1.0,
+                )
+        return None
+
+    def _unchecked(self, cut: Ints) -> Ints:
+        owners = ints(self.growth.backbone.given.claims[at].name[0] for at in self.stretches.tolist())
+        is_like = self.stands & np.isin(owners, owners[self.stands & np.isin(self.stretches, cut)])
+        return self.stretches[is_like & forest.bridges(len(self.part), *self.links)]
+
+    def _parting(self, sides: Ints, may_go: Bools, may_be_many: bool) -> tuple[Ints, Ints] | None:
+        """Of those stretches: some that part the two sides, and all that lie between them."""
+        count, (one, other), some = len(self.part), sides[:, 0], np.flatnonzero(may_go)
+        ties = np.hstack([self.links[:, ~may_go], *(np.stack([x, np.full_like(x, x[0])]) for x in sides)])
+        part = forest.joined(np.arange(count), *ties)
+        if part[one] == part[other]:
+            return None
+        a, b = part[self.links[:, some]]
+        alone = forest.bridges(count, a, b)
+        is_between = ~forest.bridges(count, np.append(a, part[one]), np.append(b, part[other]))[:-1] & (
+            a != b
+        )
+        if len(series := some[alone & is_between]):
+            return series[-1:], series
+        if not may_be_many or not len(series := some[is_between]):
+            return None
+        cut = []
+        for at in series.tolist():
+            joined = forest.joined(part, *self.links[:, at : at + 1])
+            if joined[one] == joined[other]:
+                cut.append(at)
+            else:
+                part = joined
+        return (np.array(cut), series) if cut else None
