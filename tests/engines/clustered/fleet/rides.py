@@ -155,3 +155,39 @@ class Ride:
                     )
                 )
         return log
+
+
+@dataclass(frozen=True)
+class Lap(Ride):
+    """A lap and a fifth of a circle with no tags, and true closures every so many steps of the overlap."""
+
+    fault: str = "none"
+    tags: bool = False
+    every: int = 4
+    count: int = 250  # Steps in a lap.
+
+    @cached_property
+    def _moves(self):
+        move = np.eye(self.group.dof)[0] * self.pace_m + np.eye(self.group.dof)[-1] * 2 * np.pi / self.count
+        true, said = np.tile(move, (2, self.count * 6 // 5, 1))
+        said[self.before : self.before + self.steps] *= {"stuck": 0.0, "slow": 0.5}.get(self.fault, 1.0)
+        return true, said
+
+    @cached_property
+    def path(self):
+        return self.group.exp(np.arange(len(self._moves[0]) + 1)[:, None] * self._moves[0][0])
+
+    @cached_property
+    def logs(self):
+        rng, (true, said), unseen = (
+            np.random.default_rng(self.seed),
+            self._moves,
+            np.ones(len(self.path), bool),
+        )
+        own, sigma = self._drive(rng, self.path, said, unseen, self.understated), self._sigma(0.01, 0.002)
+        for pose in range(self.count + 2, len(self.path), self.every):
+            value, ends = self.group.exp(rng.normal(0, sigma)).tolist(), (pose, pose - self.count)
+            own.append(
+                Closure(seq=0, t=own[-1].t, pose=ends[0], peer=0, peer_pose=ends[1], value=value, sigma=sigma)
+            )
+        return {0: renumbered(own), 1: renumbered(self._drive(rng, self.path[:10], true, unseen, 1.0))}
