@@ -36,5 +36,5 @@ while no neighbour is ahead. A custodian that is out of reach isn't waited for a
 
 ## Not solved
 
-Sums can't be taken back. A wiped robot that is given other measurements under its old seqs can't replace the old
+An owner can't take a term back, though beliefs can [take one out](receipts.md) for another telling. A wiped robot that is given other measurements under its old seqs can't replace the old
 ones.

@@ -20,3 +20,5 @@ never failed lost 15 s and more of a dead peer's path, and disputed nothing. Usi
 added. A joint that clashes, and is all that joins two bodies, is left out too.
 
 **Tests.** `tests/engines/clustered/fleet/test_clashing_terms.py`, and `test_parted_terms.py` beside it, with the open case as an expected failure.
+
+**Since then** an owner issues such a term raw instead of flooding it whole, and the open case passes.

@@ -18,3 +18,5 @@ We left wall clocks out of it: one that is wrong would seal a whole new fleet. A
 Sealing every robot that starts on an empty disk would cure it, and would end the sharing of sums. Sealing those that start after their peers would not cure it, since strangers may be younger still, and a large fleet takes many seconds to start.
 
 **Tests.** `tests/engines/clustered/fleet/test_forgotten_lives.py`, with the open case as an expected failure.
+
+**Closed since:** a term can be [taken out of a shared sum](../receipts.md), and the open case passes.

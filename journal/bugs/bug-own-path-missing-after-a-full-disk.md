@@ -1,4 +1,4 @@
-# After a full disk, an answer lacked some of the robot's own path. Open
+# After a full disk, an answer lacked some of the robot's own path
 
 **Found by** the fault search, in 2 of 1,120 fresh schedules, minutes before the release was frozen. Neither is shrunk, and they may be two bugs.
 
@@ -12,3 +12,5 @@ In the first, the robot's own draft term lies between two doubtful steps. The be
 Both robots say `catching_up`. The trials end there, so we don't know whether the path comes back.
 
 **Tests.** `tests/virtual/test_full_disks.py`, expected to fail.
+
+**Closed since:** the owner now [chooses as its neighbours do](../receipts.md#the-owner-is-not-special), and the tests pass.

@@ -17,3 +17,5 @@
 **Left.** A copy is sent once, and nothing waits for it. So the loss remains if the owner dies within seconds, or the neighbour is gone too.
 
 **Tests.** The `long` cases and the last test of `tests/engines/clustered/fleet/test_two_tellings.py`.
+
+**Since then** every term has acknowledged copies, and [receipts](../receipts.md) have replaced these deposits.

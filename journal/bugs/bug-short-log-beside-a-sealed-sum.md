@@ -1,4 +1,4 @@
-# The last poses of a short log are wrong beside a later life's sealed sum. Open
+# The last poses of a short log are wrong beside a later life's sealed sum
 
 **Found by** fault schedules aimed at second lives, with long logs: 2 in about 400. Both have a wipe among strangers, and then an old disk that is not fed.
 
@@ -8,3 +8,5 @@
 **Not tried.** They came too late. For the first, a pose whose sightings are summed could count as summed.
 
 **Test.** `test_the_last_poses_of_a_short_log_are_right_beside_a_sealed_sum`, an expected failure.
+
+**Closed since:** the owner now [chooses as its neighbours do](../receipts.md#the-owner-is-not-special), and the tests pass.

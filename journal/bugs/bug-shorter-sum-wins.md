@@ -22,3 +22,5 @@ An owner whose log is too short no longer withdraws such a term.
 **Left.** A sum that has other robots in it [can't give way](bug-two-lives-meet.md).
 
 **Tests.** Cases 8500049 of `tests/virtual/found_cases.json` and 0, 27 and 58 of `lost_disks.json`, and `tests/engines/clustered/fleet/test_two_tellings.py`.
+
+**Closed since:** a term can be [taken out of a shared sum](../receipts.md), and the open case passes.

@@ -20,3 +20,5 @@ from (`sums/claims.py`). If they clash, it is left out, and its owner issues it 
 timing; a dump of the claims from the real robots showed one table where we expected three. Losing the terms' letters gives the same flood.
 
 **Tests.** `tests/engines/clustered/fleet/test_twins_along_a_chain.py`, and an expected failure in `test_parted_terms.py` beside it.
+
+**Closed since:** the joint [borrows half of each piece](../twin-in-a-chain.md), and is used.

@@ -25,3 +25,5 @@ That is exact where the pieces reach to the ends of the summed path, to the pin 
 | sharing a backlog as single measurements | 3 MB for each hour of log |
 
 **Tests.** Case 8100129 of `tests/virtual/test_lost_disks.py`, and `tests/engines/clustered/fleet/test_two_lives.py`. The open case is `paused_in_a_shared_sum` of `test_two_tellings.py`, an expected failure.
+
+**Closed since:** a term can be [taken out of a shared sum](../receipts.md), and the open case passes.

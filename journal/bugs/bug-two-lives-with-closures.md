@@ -1,4 +1,4 @@
-# Two lives that each agreed closures lose evidence when their groups meet (open)
+# Two lives that each agreed closures lose evidence when their groups meet
 
 **Found by** the tester of second lives, a model, and rebuilt by the lead, a model.
 
@@ -11,3 +11,5 @@ telling holds all of the other.
 **Tried.** Nothing yet: it was found after the release's engine was final. Without the pause, three rebuilds in virtual time lost nothing.
 
 **Test.** `test_they_do_so_too_where_each_life_has_agreed_closures_of_its_own`, expected to fail.
+
+**Closed since:** a term can be [taken out of a shared sum](../receipts.md), and the open case passes.

@@ -38,7 +38,7 @@ class Cover:
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Term:
-    """What an owner gives to be summed. It can never be taken back."""
+    """What an owner gives to be summed. The owner can never take it back."""
 
     cover: Cover
     messages: tuple[Gaussian, ...]  # Their product. Empty if all that it covers is rejected.

@@ -1,0 +1,111 @@
+# Taking a term out of a sum
+
+## The problem
+
+A robot that loses its disk is fed its log again. Among robots that never heard its first life, it sums the same
+measurements a second time. When the groups meet, two sums overlap, and a sum could only be believed whole. Sealing kept
+most second lives out of shared sums, and a custodian added the rest of a skipped sum again. Three cases stayed open:
+
+| case | lost for good |
+| --- | --- |
+| two shared sums overlap, and both custodians are dead | all of one sum, other dead robots' terms included |
+| a shared sum ends inside a piece of the other life | 552 measurements |
+| each life has agreed closures of its own | 1,020 |
+
+Of 120 fresh schedules aimed at second lives, 19 broke a check. From A + X and B + X nobody can make A + B + X without X by
+itself (`limits.md`), so the cure had to be more copies of X.
+
+## Options
+
+First in a model with no geometry, on 10,000 schedules. It has no pins, so it is blind to what they cost.
+
+| design | schedules that lose evidence | of a robot whose disk never failed | shrink for a step | records left in each |
+| --- | --- | --- | --- | --- |
+| the old rules, with a perfect chooser | 195 | 54 | 788 | 9.0 |
+| cuts by the log alone, so that two lives' pieces are equal or disjoint | 145 | 46 | 428 | 9.0 |
+| two keepers, who build a skipped sum again | 110 | 30 | 690 | 9.0 |
+| **receipts: two keepers, who flood the doubled term** | 18 | 1 | 606 | 9.5 |
+| receipts, and no sealing | 53 | 9 | 1,789 | 2.6 |
+| receipts, and cuts by the log alone | 5 | 1 | 241 | 9.5 |
+| only a robot's first life sums | 0 | 0 | 0 | 18.4 |
+
+Building a sum again needs a copy of every other term in it. A receipt needs one copy of the doubled term.
+
+| not chosen | why |
+| --- | --- |
+| cuts by the log alone | It rewrites the planner and the joints. The last piece before a stop becomes a record, which we estimate at 3.7 s of settling. Not measured |
+| only a first life sums | No disk can prove that it is the newest, so any robot that has restarted would flood its history for good |
+| copies of the raw log | Each adds 57% to the radio, and the 80 MB of an eight-hour shift take 2.2 hours to fetch back |
+| no sealing | It leaves most of the model's records, but two frozen cases were 1.4 and 1.25 mrad off without it in the first trial |
+
+## What was built
+
+- **Copies** (`sums/keeping.py`). When a term leaves, its owner keeps it and sends it to its two nearest neighbours until they
+  acknowledge it. It goes in parts: piece, joint, and each closure. Copies are in the notes and a scratch file, and not in memory.
+- **Receipts** (`issuing/receipts.py`). If an overlap costs a third robot's evidence, or an owner's that can't issue it again, the
+  keepers flood the terms that meet the doubled seqs. They take turns of 0.6 s by their role for that term. Turns by robot id, as
+  relics take them, would be 17 s in a fleet of 400, and owners start to issue again after 5.
+- **Lifting** (`sums/held.py`). A receipt's term is held as a tiny sum of one robot, and its sum's account leaves it out. So all the
+  rules that choose among sums, and all that ask what is summed, work as before, and a sum with receipts still grows.
+- **Subtracting** (`evidence/evidence.py`). Only the terms that the belief does without are subtracted, as one amendment to their sum.
+- **A second wave.** If something is still left out, the keepers flood the terms that are, and those are believed without their
+  sum. That replaces the custodian's adding again, and needs no custodian.
+
+The first trial differed in three ways, each of which we dropped on paper:
+
+| the trial | what is wrong with it |
+| --- | --- |
+| made a receipt's term a record | Only sums meet a boundary's needs. So it had to take out all of an owner's terms, and a sum with receipts could not grow |
+| subtracted every receipt, and added it back | Two claims for each term in every solve, and a judge that moves a tag in one but not the other |
+| subtracted a term that nothing replaced | A tag that only that term saw is left with the sum's rounding, and later joints lean on path that is not there. Now a piece is subtracted only where another telling has all of it |
+
+**Which telling.** Taking the larger term first leaves holes where the cuts interleave. Taking the one that goes furthest
+first follows the longer telling back from its end, with no search.
+
+**We kept one thing that was to go.** A skipped sum of one robot is still offered as a term. It needs no copy, so it serves folders
+of earlier releases, and the terms that a robot made alone.
+
+## The owner is not special
+
+An owner's belief went by what it thought it had issued, and its neighbours' by what they held. Each line was one change.
+
+| what the owner did | shown by | now |
+| --- | --- | --- |
+| passed over its own relics if its log had any of them | case 301 | the rule is deleted |
+| left out a term that it had flooded, when a rival record had won | 1138 | it uses every pending term that no live record has |
+| let a draft of two singles hide a record of three | 13001064 | drafts of singles displace nothing |
+| gave the poses of a draft term that it had barred | 13001071, 8400552 | it drafts that path raw |
+| kept its raw pieces, where neighbours took a longer term than its log | 1115; aimed seed 1 | a short log's owner counts the terms of the common choice as summed |
+
+A conditional that opens summed path is void where another's window reaches back over its pin. Without that rule, the trial gave
+case 1115 0.97 of the batch's sigma. Using outdated conditionals instead put a tag out of tolerance.
+
+## What failed
+
+- **Two losses in place of one.** A sealed receipt displaced an earlier life's, and then had to wait for a pin itself, so neither
+  was used: 4 of 120 aimed schedules with long logs. A skipped receipt now comes back whenever its rival is barred.
+- **Copies of the time away.** A robot that came back sent a copy of every term that it had made alone. After 400 s apart, 9,289
+  bytes came back to it, against 5,442 after 100 s, which breaks the promise that catching up follows the map. It now sends two at
+  once, and one more with each new term: 7,709 against 5,240.
+- **Copies kept a custodian busy.** A robot that is short of CPU says so for any letter that waits, and an owner then never
+  flooded a term whose own letters were lost. A copy is no longer repeated to a robot that says it is busy.
+
+## Measured
+
+Sixteen robots of `underfold`, 120 s in virtual time, with and without copies:
+
+| | without | with |
+| --- | --- | --- |
+| bytes on the radio, a robot-second | 879 | 954 |
+| of which the copies' letters | 0 | 53 |
+| notes written, bytes a robot-second | 6 | 88 |
+| steps of the engines | 8,031 | 8,496 |
+| CPU, ms a robot-second, three runs each on a busy machine | 12.6, 14.1, 14.1 | 12.1, 15.6, 13.2 |
+| settling | 1.5 s | 2.0 s |
+
+The new code itself is 1% of a profile. The trial's copies were 29 B, since it sent closures as one term and never repeated.
+No receipt is flooded without an overlap. We did not run 400 robots, or real processes.
+
+RESULTS
+
+**Tests.** `tests/engines/clustered/fleet/test_receipts.py`, `test_two_tellings.py` and `test_forgotten_lives.py`.

@@ -1,0 +1,20 @@
+# A joint that would fold a path onto a twin tag
+
+**The problem.** Flooded pieces that share only one tag are held together by their joints, so a belief adds the chain into one table.
+A table has one place for each id. Where the chain passed two tags with one id, the joint was left out, and if its owner was dead,
+679 measurements that hung from it were lost.
+
+| option | outcome |
+| --- | --- |
+| a second name for the twin in the later tables | Not built. The judge would have to learn that two ids are one tag, to dispute it and to cover both places |
+| the joint as a plain amendment | The pieces share one tag, so the judge can't place the far one |
+| a joint that repeats a hundredth of its two pieces | Not built. It counts that hundredth twice, and holds its tags ten times more loosely than the judge's tests expect |
+| **a joint that borrows half of each piece beside it** | Chosen |
+
+Tables add, so half of a piece can stay in its chain while the other half goes with the joint. The joint's claim is then rigid, and
+shares a whole piece's tags with each side. The claims still add up to the same tables, and the judge, which is unchanged, sees one
+id at two places and disputes it. All 2,521 measurements of the test are used.
+
+**Left.** If the two pieces beside one joint hold the twins themselves, the joint is still left out, and a living owner issues it raw.
+
+**Test.** `test_a_dead_robots_term_is_used_though_it_would_fold_its_path_onto_a_twin_tag`.
