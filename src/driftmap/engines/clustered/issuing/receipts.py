@@ -74,11 +74,11 @@ class Receipts:
         if not in_sync:  # Receipts may be on their way.
             self._due_s, self._weighed, self.wake_s = {}, None, inf
             return []
-        if (holdings.skipped and self._looked != holdings.setbacks) or now_s >= self.wake_s:
-            self._looked = holdings.setbacks
+        if (holdings.skipped and self._looked != holdings.upsets) or now_s >= self.wake_s:
+            self._looked = holdings.upsets
             self.look()
         owners = {x for x, to_others in self._overlaps.at_a_cost.items() if to_others or not can_reissue(x)}
-        if self._weighed != (weighed := (owners, self._kept.version)):
+        if self._weighed != (weighed := (owners, self._kept.version if self._overlaps.lacking.sizes else 0)):
             turns, self._weighed = dict(self._wanted(owners)), weighed
             self._due_s = {x: min(self._due_s.get(x, inf), now_s + TURN_S * n) for x, n in turns.items()}
         due = [body for body, due_s in self._due_s.items() if now_s >= due_s]
@@ -100,7 +100,8 @@ class Receipts:
             doubled = overlaps.doubled if owner in owners else Coverage()
             seqs = np.vstack([x.ranges(owner) for x in (doubled, overlaps.lacking, overlaps.dropped)])
             for copy in self._kept.between(owner, int(seqs.min()), int(seqs.max())):
-                for body, term in ((body, Addressed.from_bytes(body)) for body in copy.bodies):
+                fresh = (body for body in copy.bodies if not holdings.has_receipt(body))
+                for body, term in ((body, Addressed.from_bytes(body)) for body in fresh):
                     rows, needs = term.share.account.ranges.tolist(), term.share.account.needs.tolist()
                     held = holdings.find(term.sum)
                     if holdings.is_tainted(term.head.absorbed):
