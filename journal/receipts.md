@@ -84,6 +84,9 @@ case 1115 0.97 of the batch's sigma. Using outdated conditionals instead put a t
 
 - **Two losses in place of one.** A sealed receipt displaced an earlier life's, and then had to wait for a pin itself, so neither
   was used: 4 of 120 aimed schedules with long logs. A skipped receipt now comes back whenever its rival is barred.
+- **Raw path as a need.** So that a longer telling could win, records may meet a boundary's needs where sums overlap. At first raw
+  path met any need of a closure. But a force that was agreed on summed path does not push the pins of its owner's raw path: 1.6 mrad.
+  And such a force won over the record that its owner had issued in its place, so a restart moved a pose by 0.6 mm.
 - **Copies of the time away.** A robot that came back sent a copy of every term that it had made alone. After 400 s apart, 9,289
   bytes came back to it, against 5,442 after 100 s, which breaks the promise that catching up follows the map. It now sends two at
   once, and one more with each new term: 7,709 against 5,240.
@@ -106,6 +109,11 @@ Sixteen robots of `underfold`, 120 s in virtual time, with and without copies:
 The new code itself is 1% of a profile. The trial's copies were 29 B, since it sent closures as one term and never repeated.
 No receipt is flooded without an overlap. We did not run 400 robots, or real processes.
 
-RESULTS
+| schedules of `driftmap search --aim second-lives` | run | broke a check |
+| --- | --- | --- |
+| before, seeds 0 to 59 | 60 | 7 |
+| the same seven, with receipts and the first four rules for owners | 7 | 2 |
+| the same code, seeds 150 to 299 | 150 | 10, of which 9 for want of a pin |
+| with the rest, and pins that borrow a conditional: long logs, no sealing, both, and 3D | 240 | 3 |
 
 **Tests.** `tests/engines/clustered/fleet/test_receipts.py`, `test_two_tellings.py` and `test_forgotten_lives.py`.
