@@ -67,13 +67,13 @@ class Drags:
     def _renew(
         self, free: Window, span: tuple[int, int], pins: Ints, locate: Locate, believed: Believed
     ) -> bool:
-        """The drags of the ends at that span of poses."""
+        """The drags of the ends at that span of poses. It has no pin if the log has lost that pose."""
         run = self._ends.around(free.poses[0], free.poses[-1])
         rows = run.rows
         pulls, bears = standing(self._robot, rows, believed)
         inside = (free.poses[0] <= rows["pose"]) & (rows["pose"] <= free.poses[-1])
         at = np.flatnonzero(inside & (span[0] <= rows["pose"]) & (rows["pose"] <= span[1]))
-        if not bears[at].any() or (moves := _moves(free, pins, locate)) is None:
+        if not (len(pins) and bears[at].any()) or (moves := _moves(free, pins, locate)) is None:
             return False
         places = free.poses.searchsorted(pins)
         moves -= free.response(rows["pose"][inside], forces_on(free.group, rows, pulls)[inside])[places]
