@@ -77,3 +77,9 @@ def test_the_next_pose_is_as_sharp_sideways_as_the_odometry_says_though_the_head
     answer = asked(table, 0, RelativeQuery(Place(True, 100), Place(True, 101), 100))
     ratios = eigvalsh(answer["covariance"], batch.joint(np.array([end]), start)[:2, :2]) ** 0.5
     assert 1 <= ratios[0] <= ratios[1] < 1.6
+
+
+@pytest.mark.parametrize("seed", [4, 49])
+def test_a_fit_does_not_swing_about_its_minimum(seed):
+    log = over_tags(seed, [0.03, 0.03, 0.003], [0.05, 0.01], 0.99999, 0.3)
+    assert Window.of(chain_of(2, log)).settled.converged

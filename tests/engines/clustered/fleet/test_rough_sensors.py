@@ -80,3 +80,14 @@ def test_error_bars_cover_both_sides_where_ranges_alone_cannot_tell_them_apart()
     gaps = snapshot.landmarks.means - np.array([*TAGS.values()])
     assert not len(snapshot.evidence.rejected)
     assert np.einsum("ni,nij,nj->n", gaps, np.linalg.inv(snapshot.landmarks.covariances), gaps).max() < 12
+
+
+def test_rough_ranges_under_zero_are_kept_though_every_step_is_stated_backwards():
+    def backwards(m):
+        return replace(m, from_=m.to, to=m.from_, value=GROUPS[2].inverse(np.array(m.value)).tolist())
+
+    log = [backwards(m) if isinstance(m, Odometry) else m for m in drive(1, (3.0, 0.5), poses=100)]
+    assert any(m.value[0] < 0 for m in log if isinstance(m, Sighting))
+    table = Table({0: log}).rest()
+    assert table.snapshot(0).evidence.rejected.tolist() == []
+    table.assert_right(0.01, 1e-3)

@@ -99,12 +99,17 @@ class Fit:
         """The best poses and landmarks by the chain's measurements times `near`, by Gauss-Newton."""
         fit, dof = self, self.chain.group.dof
         rows = np.vstack([self.gauge()[: dof * (not pinned)], *map(self.rows_of, near)])
+        moves: Floats = np.zeros((len(self.poses), dof))
         for _ in range(_MAX_STEPS):
             last = fit.eliminated(pinned)
             step, strain = kernels.solve(last.triangle, rows)
             before, (fit, moved_m) = fit, last.advanced(step, frees_last=False)
             if not (moved_m := max(moved_m, np.abs(step[dof:]).max(initial=0.0))) > tolerance_m:
                 break
+            earlier, moves = moves, self.chain.group.difference(before.poses, fit.poses)
+            if -2 * np.vdot(earlier, moves) > np.vdot(earlier, earlier) > 0:  # It swings about the minimum.
+                poses = self.chain.group.retract(before.poses, moves := moves / 2)
+                fit = Fit(self.chain, poses, (before.points + fit.points) / 2)
             rows[:, -1] += rows[:, :-1] @ (fit.points - before.points).ravel()
         return Settled(fit, last, strain, bool(moved_m <= tolerance_m), near)
 

@@ -45,7 +45,11 @@ def is_no_echo(chain: Chain) -> Bools:
     places = motion.reckon(chain.steps.values)[chain.seen_from, : chain.group.dim]
     for track in np.unique(chain.tracks[out]).tolist():
         own = np.flatnonzero(seen.polar & (chain.tracks == track))
-        if (typical := np.median(ranges[own])) >= _NO_RANGE_M:
+        if (
+            typical := np.median(ranges[own])
+        ) < _NO_RANGE_M:  # A short track of rough ranges may all be under.
+            out[own] &= (ranges[own] > -_NO_RANGE_M) | (-ranges[own] > _NO_ECHO_SIGMAS * seen.sigmas[own, 0])
+        else:
             # A robot that passes over the landmark is far nearer than is typical. The sightings next to each
             # say how near it may be, given how far it has moved since.
             echoes, empty = own[~out[own]], own[out[own]]
