@@ -87,6 +87,23 @@ def new_drives(seed: int) -> Case:
     return Case(world, sorted(episodes, key=lambda episode: episode.start_s))
 
 
+def clocks(seed: int) -> Case:
+    """Robots that make few poses have their clocks set wrong, and later right. In the end one restarts."""
+    draw = random.Random(f"clocks {seed}")
+    count, duration_s = draw.choice([2, 3]), 90
+    settings = _small_mine(draw, count, duration_s) | {"rates.poses_per_s": draw.choice([1, 2, 5])}
+    settings |= {"rates.speed_m_s": 1, "rates.closures_per_min": 5}
+    robots = tuple(draw.sample(range(count), count))
+    wrong_s, variant = draw.uniform(1, 25), draw.choice([1, 2, 4, 5])  # Three on, it is the opposite jump.
+    right_s = draw.choice([wrong_s + draw.uniform(1, 25), draw.uniform(75, 88)])
+    episodes = [
+        Episode("clock_jump", robots, wrong_s, wrong_s, variant),
+        Episode("clock_jump", robots, right_s, right_s, variant + 3),
+        Episode("kill", robots[::-1], duration_s + 5.0, duration_s + 6.0, 0),
+    ]
+    return Case(World("tagged", seed, count, settings), episodes)
+
+
 def _small_mine(draw: random.Random, robots: int, duration_s: float) -> Settings:
     return {
         "duration_s": duration_s,
@@ -109,4 +126,5 @@ AIMS: dict[str, Callable[[int], Case]] = {
     "second-lives": second_lives,
     "glimpses": glimpses,
     "new-drives": new_drives,
+    "clocks": clocks,
 }

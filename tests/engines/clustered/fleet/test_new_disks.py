@@ -40,8 +40,8 @@ def drive(poses, seed, start_m=0.0, **kind):
 class Swap:
     """The first drive, and then the new disk. Unless `backup` is "empty", that has part of the first."""
 
-    def __init__(self, kind="summed", backup="empty", strangers=False):
-        self.kind, self.first = KINDS[kind], drive(700, 1, **KINDS[kind])
+    def __init__(self, kind="summed", backup="empty", strangers=False, poses=700):
+        self.kind, self.first = KINDS[kind], drive(poses, 1, **KINDS[kind])
         logs = {0: self.first, 1: drive(300, 2, 20.0), NEW_ID: []}
         table = self.table = Table(logs | ({2: [], 3: []} if strangers else {}))
         table.run_until(18.0)
@@ -265,3 +265,22 @@ def test_the_new_drives_closures_cease_to_pull_at_strangers_poses():
     table.heal()
     swap.assert_first_drive_stands(1, 2, 3, within_m=3e-4)
     swap.assert_new_id_keeps_both_drives()
+
+
+@pytest.mark.parametrize("is_alone", [False, True], ids=["in range", "out of range"])
+def test_after_a_copy_of_a_running_disk_a_new_drive_shows_within_a_term(is_alone):
+    swap = Swap(backup="running", poses=2000)
+    if is_alone:
+        swap.table.isolate(0)
+    swap.drive_on(400)
+    swap.table.heal()
+    swap.assert_first_drive_stands(1)
+    swap.assert_stalls()
+    swap.assert_new_id_keeps_both_drives()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mark lies within so short a drive")
+def test_it_shows_even_before_that():
+    swap = Swap(backup="running")
+    swap.drive_on(100)
+    swap.assert_stalls()

@@ -19,6 +19,7 @@ def dimension_of_topic(topic: int) -> int:
 
 STATE_TOPIC = topic_of(Subject.STATE, 2)
 LINEAGE_TOPIC = topic_of(Subject.LINEAGE, 2)
+TESTIMONY_TOPIC = LINEAGE_TOPIC + 1  # Neither has a dimension.
 RELIC_TOPICS = topic_of(Subject.RELIC, 2), topic_of(Subject.RELIC, 3)
 VOID_TOPICS = topic_of(Subject.VOID, 2), topic_of(Subject.VOID, 3)
 RECEIPT_TOPICS = topic_of(Subject.RECEIPT, 2), topic_of(Subject.RECEIPT, 3)
