@@ -16,7 +16,7 @@ of 5, 10 and 15 cm are disputed and bend the map by 0.2 mm at most.
 A piece with only five far sightings of the moved tag fitted both places, stayed at the old one, and bent a straight tunnel by 28 mm. Such a piece now
 goes to the place that it fits better (`better_placed` in `outliers/hypotheses/suspects.py`).
 
-**Open in part.** A move of 4 cm, with sightings of 5 cm, is not seen: it is under ten sigmas of a piece, which real logs need for their long tails. It is an expected failure. Cutting that allowance from a χ² of 100 to 30, about the plain gate, did not show the move either.
+**Open in part.** [Small moves](../small-moves.md) has what was mended later, and what is left.
 
 **Cost.** One more pass of the selection, where a tag is in two places.
 

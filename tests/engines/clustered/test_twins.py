@@ -65,7 +65,7 @@ def test_a_sums_track_has_one_name_and_a_new_row_only_past_another_holder_of_its
 
 
 @pytest.mark.parametrize("dim", [2, 3])
-@pytest.mark.parametrize("moved_m", [0.0, 0.4, 30.0])
+@pytest.mark.parametrize("moved_m", [0.0, 0.1, 0.4, 30.0])
 def test_two_tables_clash_if_a_tag_has_moved_between_them(dim, moved_m):
     rng = np.random.default_rng(0)
     before = tunnel.tags(12, dim, rng)

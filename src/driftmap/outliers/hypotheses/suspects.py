@@ -51,29 +51,34 @@ def two_placed(growth: Growth) -> Ints:
 
 
 def pulled_apart(growth: Growth) -> Ints:
-    """The nodes of the landmarks that one robot's pieces, taken together, put somewhere else than the rest.
+    """The nodes of the landmarks that a sum, or one robot's pieces together, put apart from the rest.
 
-    Each piece alone may pass for one of the long tails that real sensors have. But then that robot's other
-    tags show such tails too, so this counts only where they don't. A moved tag strains those beside it less.
+    Each piece alone may pass for one of the long tails that real sensors have. But then that source's other
+    tags show such tails too, so this counts only where they don't. A moved tag strains its neighbours less.
     """
     backbone, given, ends = growth.backbone, growth.backbone.given, growth.backbone.holding
     if growth.drift > 1 or not len(borne := _borne(growth)):
         return ends[:0]
     claim, landmark, dim = given.end_claim[ends], given.end_node[ends], given.group.dim
-    is_raw = given.of_kind(Kind.PIECE)[claim] & ~backbone.ends.trusted[claim]
-    labels = backbone.ends.robots_of(given.anchor[claim[is_raw]]) * given.node_count + landmark[is_raw]
-    keys, track, sizes = np.unique(labels, return_inverse=True, return_counts=True)
-    robots, landmarks = np.divmod(keys, given.node_count)
-    is_shared, found = sizes < np.bincount(landmark)[landmarks], []
-    if not np.isin(landmarks[is_shared], borne).any():
+    is_piece = given.of_kind(Kind.PIECE)[claim]
+    robot = backbone.ends.robots_of(given.anchor[claim] * is_piece)
+    source = np.where(is_piece, len(given.claims) + robot, claim)
+    _, track, sizes = np.unique(source * given.node_count + landmark, return_inverse=True, return_counts=True)
+    is_tested = (is_piece | given.of_kind(Kind.SUM)[claim]) & ~backbone.ends.trusted[claim]
+    is_tested &= sizes[track] < np.bincount(landmark)[landmark]
+    is_tested &= np.isin(source, source[is_tested & np.isin(landmark, borne)])
+    if not is_tested.any():
         return ends[:0]
-    chi2 = chi2_of_tracks(growth.state.tester, ends[is_raw], track)[is_shared] / growth.scale
-    for own in (own for own in batches(robots[is_shared]) if len(own) >= FEWEST_TRACKS):
+    _, firsts, track = np.unique(track[is_tested], return_index=True, return_inverse=True)
+    chi2, found = chi2_of_tracks(growth.state.tester, ends[is_tested], track) / growth.scale, []
+    for own in (own for own in batches(source[is_tested][firsts]) if len(own) >= FEWEST_TRACKS):
         error = 1 + SURE_SIGMAS * (2 / len(own)) ** 0.5
         tails = max(float(np.median(chi2[own])) / gate(dim, 0.5) / error, 1.0)
         is_rare = np.count_nonzero(chi2[own] > gate(dim)) <= dim + 1 + RARE * len(own)
-        if is_rare and chi2[own].max() > tails * gate(dim, FALSE_ALARM):
-            found.append(landmarks[is_shared][own[chi2[own].argmax()]])
+        # A move that is too small to keep a term out may have both its places in one sum already.
+        most = gate(dim, FALSE_ALARM) if is_piece[is_tested][firsts[own[0]]] else MOST_CHI2
+        if is_rare and chi2[own].max() > tails * most:
+            found.append(landmark[is_tested][firsts[own[chi2[own].argmax()]]])
     return np.intersect1d(ints(found), borne)
 
 

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Sighting
+from driftmap.model.source import LinkEvent
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import with_prior
@@ -23,28 +24,62 @@ def second_pass(moved_m, scale, name):
     return log
 
 
-TOO_SMALL = pytest.mark.xfail(
-    strict=True, reason="a move of under ten sigmas of a piece passes for a long tail"
-)
+def passes(moved_m, scale, links=None, late_from_s=np.inf):
+    """The second robot's answer, and the same if the tag had had a new id for that robot."""
+    first = with_prior(2, drive(2, 600, step_m=0.1, spacing_m=4.0, scale=scale))
+    first = [replace(m, t=m.t + 70.0 * (m.t >= late_from_s)) for m in first]
+    return (
+        Table({0: first, 1: second_pass(moved_m, scale, name)}, links).rest().snapshot(1)
+        for name in (TAG, 99)
+    )
+
+
+def assert_unbent(moved, renamed, within_m):
+    assert (
+        np.abs(moved.landmarks.means - renamed.landmarks.means[:-1])[moved.landmarks.ids != TAG].max() < 0.005
+    )
+    assert np.abs(moved.poses.means - renamed.poses.means)[:, :2].max() < within_m
 
 
 @pytest.mark.parametrize(
-    ("moved_m", "scale"),
-    [
-        (0.1, 0.1),
-        (0.05, 0.1),
-        (0.15, 1.0),
-        pytest.param(0.04, 1.0, marks=TOO_SMALL),
-    ],
+    ("moved_m", "scale"), [(0.1, 0.1), (0.05, 0.1), (0.15, 1.0), (0.08, 1.0), (0.06, 1.0)]
 )
 def test_the_other_tags_are_where_they_would_be_if_it_were_a_new_tag(moved_m, scale):
-    first = with_prior(2, drive(2, 600, step_m=0.1, spacing_m=4.0, scale=scale))
-    moved, renamed = (
-        Table({0: first, 1: second_pass(moved_m, scale, name)}).rest().snapshot(0).landmarks
-        for name in (TAG, 99)
-    )
+    moved, renamed = passes(moved_m, scale)
+    assert moved.landmarks.disputed.tolist() == [TAG]
+    assert_unbent(moved, renamed, 0.002)
+
+
+@pytest.mark.parametrize("moved_m", [0.08, 0.1])
+def test_so_they_are_if_each_pass_was_summed_before_the_robots_met(moved_m):
+    moved, renamed = passes(moved_m, 1.0, [LinkEvent(t=62.0, a=0, b=1, up=True)])
+    assert moved.landmarks.disputed.tolist() == [TAG]
+    assert_unbent(moved, renamed, 0.002)
+
+
+def test_a_move_that_noise_could_explain_bends_nothing_by_a_centimetre():
+    """A pass may well see a tag 4 cm aside. With sightings of 5 cm, a move is seen from 6 to 9 cm."""
+    assert_unbent(*passes(0.04, 1.0), 0.01)
+
+
+@pytest.fixture(scope="module")
+def glimpsed():
+    """The first robot pauses just as the tag comes into view, and goes on after the second has passed."""
+    return [*passes(0.1, 1.0, late_from_s=11.0)]
+
+
+def test_a_glimpse_that_was_summed_with_the_other_place_bends_the_map_within_its_error_bars(glimpsed):
+    moved, renamed = (each.landmarks for each in glimpsed)
+    gaps = (moved.means - renamed.means[:-1])[..., None]
     assert moved.disputed.tolist() == [TAG]
-    assert np.abs(moved.means - renamed.means[:-1])[moved.ids != TAG].max() < 0.005
+    assert (gaps.mT @ np.linalg.solve(moved.covariances, gaps))[moved.ids != TAG].max() < 5.99
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a sum has one place for each tag, and no term is issued again for a dispute"
+)
+def test_a_glimpse_that_was_summed_with_the_other_place_bends_nothing(glimpsed):
+    assert_unbent(*glimpsed, 0.01)
 
 
 def test_a_trusted_sighting_stays_though_all_the_others_of_its_tag_disagree():
