@@ -23,3 +23,30 @@ Peers used all 4,717 measurements of the eighth, and the worst error was 0.26 mm
 **Limits.** A gone robot's pieces have no higher orders, so they are right only near the shape at which it last revised
 them, as in 0.2.0. If a robot loses its notes, the forces of kept pulls are gone, since their other side can't repeat them.
 An upgrade of 400 robots has not been timed: each robot decodes every old piece, about 1 ms each, at its first start.
+
+## Taking it out of the engine
+
+**The problem.** `release_0_2/` had become a second kind of evidence. An `is_old` flag was tested on 15 lines that choose a belief, and every change to those had to think of it.
+It also left a wrong answer: after 45 m of further work beside the pulls of a robot that was gone, the map was up to 30 mm off.
+
+| option | result |
+| --- | --- |
+| rewrite each archive once, in place | Not possible. A record's place in its owner's stream is counted in cells of its length, so peers would no longer agree on what they hold |
+| convert once into relics, and drop the old records | A relic is flooded when its owner is out of reach. Each radio group would flood the others' whole history, which all its members hold already. Two robots' different revisions of one piece would also both stay |
+| **convert on the way to the engine, into relics that count as flooded** | The old records still reach every robot as before. The engine sees only relics, whose rules it has anyway |
+| state an old piece as a raw piece of today's | It was built. That release stated a piece's last pose in that pose's own frame, and one factor in the first pose's frame has that only to first order. One fleet went from 0.8 to 1.9 mm |
+| **state its claims plainly** (`wire/inherited.py`) | It gives the same beliefs as before. Such a relic is several times the old record's size, but it is rarely sent |
+
+`upgrade/` now has every old decoder. It converts the notes at a start, in one transaction with the engine's first notes, so a kill only repeats the work. It withdraws a robot's own old records once the engine has no use for their relics.
+
+**What the engine still has.** A pull can't be turned into anything of today's, since that needs a pose of the robot that is gone. So `issuing/pulls.py` still withholds a pull's closures until their peers are back, and bears its forces.
+I had hoped to delete that by never replacing a pull. But then a wiped robot would lose those forces for good, even with every peer alive.
+
+**Stale pulls.** A belief leaves a pull out once new path has seen one of its tags, and its closures between living robots are agreed again. Old path is issued again, and looks like new,
+so each robot says in one small record up to which `seq` its old path goes. Times could not tell the two apart, since a living robot's history ends later than a dead one's pulls.
+I first took every unsealed sum for new path, which needs no record. But 0.3.0 had issued the history unsealed, and a folder that had been through both releases lost 59 closures at its start.
+
+**Two rules that were only for old records are now for all relics,** because the upgrade's tests failed without them. A relic stays while what replaces it waits for a pose. A survey's relic stays while no live record states that survey.
+
+**Checked** on folders that 0.2.0, 0.3.0 and 0.4 made in virtual time: three mines, one of them in 3D, each with the whole fleet, and without its first or its last robot, and with a kill 0.6 s into the start.
+All 27 had every measurement, and were within 0.8 mm and 0.05 mrad.

@@ -1,4 +1,4 @@
-# After an upgrade from 0.2.0 with a robot gone, more work leaves the map 2 cm off. Open
+# After an upgrade from 0.2.0 with a robot gone, more work leaves the map 2 cm off
 
 **Found by** the operator's tester, a model.
 
@@ -8,6 +8,8 @@
 
 **Ruled out.** A missing shift of the pin at the old tip: the leading robot's nearest force is 120 poses from it.
 
-**Why it stays.** To agree or promote such a closure takes a pose of the robot that is gone, and its records have only the ends of its pieces. Dropping the pulls would lose its closures.
+**Why it stayed.** To agree or promote such a closure takes a pose of the robot that is gone, and its records have only the ends of its pieces. Dropping the pulls would lose its closures.
 
-**Test.** `tests/engines/clustered/release_0_2/test_further_work.py`, an expected failure.
+**Fixed** by dropping a pull once new path passes its tags: see `upgrade.md`.
+
+**Test.** `tests/engines/clustered/release_0_2/test_further_work.py`.

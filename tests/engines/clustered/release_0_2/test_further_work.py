@@ -7,9 +7,11 @@ import tarfile
 from contextlib import ExitStack, closing
 from pathlib import Path
 
-import pytest
+import numpy as np
 
 from driftmap.audit.auditor import Auditor
+from driftmap.model.measurements import Closure
+from driftmap.model.ranges import within
 from driftmap.robot.sqlite_disk import read_log
 from driftmap.virtual import VirtualFleet
 from tests.engines.clustered import drives
@@ -20,7 +22,8 @@ from tests.engines.clustered.release_0_2.test_upgrade import Folder
 BACK = (0, 1, 3)
 
 
-def worst_m(folder, seed):
+def worked_on(folder, seed):
+    """The logs, robot 0's snapshot after the upgrade, and the same after 45 m more."""
     with tarfile.open(Path(__file__).with_name("robots_in_a_row.tar.xz")) as packed:
         packed.extractall(folder, filter="data")
     logs = {robot: list(read_log(folder / str(robot))) for robot in range(4)}
@@ -30,16 +33,21 @@ def worst_m(folder, seed):
         fleet = VirtualFleet(Logs(fed, None), "clustered", 0, disks.__next__)
         fleet.run_shift()
         fleet.settle()
+        upgraded = fleet.snapshot(0)
         for robot in BACK:
             more = drive(2, 1500, seed + robot, spacing_m=4.0, reach_m=5.5, start_m=12.0 * robot)
             fed[robot] = logs[robot] = renumbered([*logs[robot], *(m for m in more if m.t >= 30)])
             fleet.hosts[robot].feed.rewind(fleet.acknowledged[robot])
         fleet.run_shift()
         assert fleet.settle() is not None
-        return Auditor(logs.get).examine(fleet.snapshot(0)).worst_m
+        return logs, upgraded, fleet.snapshot(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pull's forces are as that release left them")
 def test_the_map_is_within_a_centimetre_after_more_work_beside_kept_pulls(tmp_path, monkeypatch):
     monkeypatch.setattr(drives, "tag_at", lambda dim, tag, gap: tag_at(dim, tag, gap) * [1, -1])
-    assert worst_m(tmp_path, seed=10) < 0.01
+    logs, upgraded, last = worked_on(tmp_path, seed=10)
+    assert Auditor(logs.get).examine(last).worst_m < 0.01
+    assert upgraded.evidence.included[2].tolist() == [[0, len(logs[2]) - 1]]
+    for robot, log in logs.items():
+        left_out = [m for m in log if not within(last.evidence.included[robot], np.array([m.seq]))[0]]
+        assert all(isinstance(m, Closure) and 2 in (robot, m.peer) for m in left_out)

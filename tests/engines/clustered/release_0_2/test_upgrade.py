@@ -11,9 +11,9 @@ import pytest
 
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
-from driftmap.engines.clustered.release_0_2 import TOPICS
 from driftmap.model.measurements import Sighting
 from driftmap.robot.sqlite_disk import SqliteDisk, read_log
+from driftmap.upgrade.release_0_2.records import TOPICS
 from driftmap.virtual import VirtualFleet
 
 ROBOTS = (0, 1, 2)
@@ -124,3 +124,16 @@ def test_nothing_counts_twice_while_old_and_new_records_are_both_live(upgrade):
         assert finding.smallest_ratio >= 1
         assert finding.worst_m < 0.03
         fleet.run_for(0.25)
+
+
+def test_a_start_that_dies_before_its_first_notes_are_written_converts_the_same_again(upgrade, monkeypatch):
+    old_notes = upgrade.disks[0].notes()
+    with monkeypatch.context() as patch:
+        patch.setattr(upgrade.disks[0], "write_notes", lambda *_: False)
+        fleet = upgrade.start([0, 1])
+        fleet.run_for(1.0)
+        fleet.kill(0)
+    assert upgrade.disks[0].notes() == old_notes
+    fleet.restart(0)
+    upgrade.assert_whole(fleet)
+    assert old_notes.keys().isdisjoint(upgrade.disks[0].notes())

@@ -2,7 +2,7 @@
 
 from driftmap.engines.clustered.contract import Subject
 
-FIRST_TOPIC = 16  # Those below hold what release 0.2 published.
+FIRST_TOPIC = 16  # Those below are for `upgrade` to read.
 
 
 def topic_of(subject: Subject, dim: int) -> int:
@@ -20,6 +20,7 @@ def dimension_of_topic(topic: int) -> int:
 STATE_TOPIC = topic_of(Subject.STATE, 2)
 LINEAGE_TOPIC = topic_of(Subject.LINEAGE, 2)
 TESTIMONY_TOPIC = LINEAGE_TOPIC + 1  # Neither has a dimension.
+INHERITED_TOPICS = topic_of(Subject.INHERITED, 2), topic_of(Subject.INHERITED, 3)
 RELIC_TOPICS = topic_of(Subject.RELIC, 2), topic_of(Subject.RELIC, 3)
 VOID_TOPICS = topic_of(Subject.VOID, 2), topic_of(Subject.VOID, 3)
 RECEIPT_TOPICS = topic_of(Subject.RECEIPT, 2), topic_of(Subject.RECEIPT, 3)

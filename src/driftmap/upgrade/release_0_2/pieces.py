@@ -6,13 +6,13 @@ from enum import IntEnum
 import numpy as np
 
 from driftmap.engines.clustered.contract import Cover
-from driftmap.engines.clustered.release_0_2.codes import Bits
-from driftmap.engines.clustered.release_0_2.roots import read_root
 from driftmap.engines.clustered.wire.rounding import pose_from_flat
 from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
 from driftmap.model.messages import Record
+from driftmap.upgrade.release_0_2.codes import Bits
+from driftmap.upgrade.release_0_2.roots import read_root
 
 TICKS_PER_S = 16
 _USUAL_BITS = 8
@@ -25,7 +25,7 @@ class _Form(IntEnum):
     POSE = 2  # It has no steps.
 
 
-def read_piece(group: Group, record: Record, name: tuple[int, ...]) -> tuple[Cover, list[Claim]]:
+def read_piece(group: Group, record: Record) -> tuple[Cover, list[Claim]]:
     source, dim, poses = Bits(record.body), group.dim, record.last - record.first + 1
     form, (ranges, rejections, count) = _Form(min(source.count(0), 2)), map(source.count, (2, 0, 2))
     opens, trusted, _checksum = map(source.plain, (1, 1, 16))
@@ -56,9 +56,9 @@ def read_piece(group: Group, record: Record, name: tuple[int, ...]) -> tuple[Cov
         hold = (root[size:, :size].reshape(group.dof, count, dim)[:, near] @ rotation).reshape(group.dof, -1)
         seen = tuple(np.array(landmarks)[near].tolist()), group.to_local(end, points[near])
         conditional = Factor(last, (), no_poses, *seen, hold, target[size:])
-        conditionals.append(Claim((*name, 0), Kind.CONDITIONAL, conditional))
+        conditionals.append(Claim((), Kind.CONDITIONAL, conditional))
     cover = Cover(np.array(bounds, np.int64).reshape(-1, 2), np.array(rejected, np.int64), taken_s)
-    piece = Claim(name, Kind.PIECE, factor, misfit=misfit, redundancy=redundancy, trusted=bool(trusted))
+    piece = Claim((), Kind.PIECE, factor, misfit=misfit, redundancy=redundancy, trusted=bool(trusted))
     return cover, [piece, *conditionals]
 
 

@@ -12,8 +12,8 @@ import math
 
 import numpy as np
 
-from driftmap.engines.clustered.release_0_2.codes import Bits
 from driftmap.model.arrays import Bools, Floats
+from driftmap.upgrade.release_0_2.codes import Bits
 
 
 def read_root(source: Bits, points: Floats, end: Floats | None, near: Bools | None, bits: int) -> Floats:

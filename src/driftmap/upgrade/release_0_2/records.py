@@ -1,23 +1,21 @@
 """Its records of evidence: pieces of path, single measurements, and the pulls of runs of weak closures."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from driftmap.engines.clustered.contract import Cover, Subject
-from driftmap.engines.clustered.release_0_2.codes import Integers
-from driftmap.engines.clustered.release_0_2.pieces import TICKS_PER_S, read_piece
-from driftmap.engines.clustered.wire import singles
+from driftmap.engines.clustered.wire import inherited, singles
+from driftmap.engines.clustered.wire.lineage import TAG_BITS
 from driftmap.engines.clustered.wire.singles import Form, Single
-from driftmap.gaussian.factor import Claim, Kind
-from driftmap.gaussian.message import PoseKey
-from driftmap.gaussian.table import Row, Table
-from driftmap.geometry import Group
+from driftmap.engines.clustered.wire.topics import dimension_of_topic, topic_of
+from driftmap.gaussian.table import Row
+from driftmap.geometry import GROUPS, Group
 from driftmap.model.messages import Record
 from driftmap.model.ranges import ranges_of
+from driftmap.upgrade.release_0_2.codes import Integers
+from driftmap.upgrade.release_0_2.pieces import TICKS_PER_S, read_piece
 
 # Pieces by pose id, and then the rest by seq: each in two and in three dimensions.
-TOPICS, EDGE_TOPICS = range(4), range(2, 4)
+TOPICS, PIECE_TOPICS = range(4), range(2)
 _PULL = 1
 _FORMS = {
     0: Form.CLOSURE,
@@ -30,32 +28,28 @@ _FORMS = {
 }
 
 
-class Content(NamedTuple):
-    subject: Subject  # A pull is a TERM.
-    cover: Cover
-    claims: list[Claim]  # They are believed together.
-    anchors: tuple[PoseKey, ...] = ()  # The poses along whose axes a pull is stated.
+def converted(old: Record) -> Record:
+    """The same evidence as a record of today's, with the same span."""
+    dim = dimension_of_topic(old.topic)
+    subject, body = _restated(GROUPS[dim], old)
+    revision = old.revision << TAG_BITS  # It names no author.
+    return Record(old.owner, topic_of(subject, dim), old.first, old.last, revision, body)
 
 
-def is_piece(record: Record) -> bool:
-    return record.topic not in EDGE_TOPICS
-
-
-def content_of(group: Group, record: Record) -> Content:
-    name = record.owner, len(Subject) + record.topic, record.first, record.last
-    if is_piece(record):
+def _restated(group: Group, record: Record) -> tuple[Subject, bytes]:
+    if record.topic in PIECE_TOPICS:
         try:
-            return Content(Subject.PIECE, *read_piece(group, record, name))
+            return Subject.INHERITED, inherited.write(*read_piece(group, record))
         except ValueError:  # That release garbled ids from 2^62 on, and could not read them back either.
-            return Content(Subject.PIECE, Cover(), [])
+            return Subject.INHERITED, b""
     source = Integers(record.body)
     form, pose = source.one(), source.one()
     if form == _PULL:
-        return _pull(group, record, name, source, pose)
-    return _single(group, record, source, _FORMS[form], pose)
+        return Subject.INHERITED, _pull(group, record, source, pose)
+    return Subject.SINGLE, _single(group, record, source, _FORMS[form], pose)
 
 
-def _single(group: Group, record: Record, source: Integers, form: Form, pose: int) -> Content:
+def _single(group: Group, record: Record, source: Integers, form: Form, pose: int) -> bytes:
     """Its numbers are rounded as they are today, so a survey has the same name in either release."""
     peer, seen, ticks = source.several(3).tolist()
     size = group.dof if form < Form.SIGHTING else group.dim
@@ -64,25 +58,20 @@ def _single(group: Group, record: Record, source: Integers, form: Form, pose: in
         root += np.diag(np.ldexp(source.several(size - above), exponents[above:]), above)
     value = singles.value_steps(root) * source.several(size)
     single = Single(form, record.first, seen if form is Form.PRIOR else pose, peer, seen, value, root)
-    statement = singles.statement(group, record.owner, single, ticks / TICKS_PER_S)
-    assert statement.claim
-    return Content(Subject.SINGLE, statement.cover, [statement.claim])
+    return singles.draft_of([single], ticks / TICKS_PER_S).body
 
 
-def _pull(group: Group, record: Record, name: tuple[int, ...], source: Integers, pose: int) -> Content:
+def _pull(group: Group, record: Record, source: Integers, pose: int) -> bytes:
     """Gradients on landmarks, in parts. Each is along the axes of a pose, which bears its net force."""
     seqs = record.first + source.ids()
     rejected, anchors, landmarks = seqs[source.several(len(seqs)) > 0], [(record.owner, pose)], source.ids()
     if not len(landmarks):
-        return Content(Subject.TERM, Cover(ranges_of(seqs), rejected), [])
+        return inherited.write(Cover(ranges_of(seqs), rejected), [])
     cover, rows, parts = Cover(ranges_of(seqs), rejected, source.one() / TICKS_PER_S), [], []
     while True:
         rows += [(Row.SEEN, tag, *anchors[-1], axis) for tag in landmarks for axis in range(group.dim)]
         parts.append(-(2.0 ** source.one()) * source.several(len(landmarks) * group.dim))
         if not source:
-            break
+            return inherited.write(cover, [inherited.pull((), rows, np.concatenate(parts))], anchors[1:])
         anchors.append((source.one(), source.one()))
         landmarks = source.ids()
-    no_information = np.empty((0, 2), dtype=np.int64), np.empty(0)
-    table = Table(np.array(rows, dtype=np.int64), np.zeros(len(rows)), np.concatenate(parts), *no_information)
-    return Content(Subject.TERM, cover, [Claim(name, Kind.AMENDMENT, table=table)], tuple(anchors))
