@@ -16,10 +16,12 @@ from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.gating.resection import as_seen
 from driftmap.outliers.inliers import IN, REJECTED
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 from driftmap.outliers.structure.placement import fitted
+from driftmap.outliers.structure.trilateration import rough_ends
 
 NO_ROBOT = 2**63  # Beyond every id, so that no frame is named after such a pose.
 _FREE = 0.9 * UNKNOWN_SIGMA  # It still counts as a tie, but holds the pose only where nothing else does.
@@ -113,7 +115,18 @@ def _bare_hinges(selection: Selection, is_survey: Bools) -> dict[int, dict[int, 
     for at in np.flatnonzero(is_bare).tolist():
         copy = problem.node_count - len(keys.copies) + at
         hinges[int(frames[copy])].setdefault(int(keys.copies[at]), copy)
-    return {frame: copies for frame, copies in hinges.items() if len(copies) > 1}
+    several = {frame: copies for frame, copies in hinges.items() if len(copies) > 1}
+    rough = rough_ends(selection.solution) if several else {}
+
+    def is_a_wall(copies: dict[int, int]) -> bool:
+        """Ranges alone bear those surveys out. Their side is for `mirrors` to find."""
+        ends, points = (
+            [rough[x] for x in copies.values() if x in rough],
+            selection.inliers.values[[*copies], :3],
+        )
+        return len(ends) == len(copies) and as_seen(selection.solution, ends, points)[1].min() > 0.5
+
+    return {frame: copies for frame, copies in several.items() if not is_a_wall(copies)}
 
 
 def _priors_left(selection: Selection) -> dict[int, list[int]]:

@@ -15,7 +15,6 @@ from driftmap.gaussian.factor import MINE, Claim, Kind, PoseKey
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import batches, ints
-from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.solver import solve
 from driftmap.gaussian.table import Row, Table
 from driftmap.gaussian.tables import NOWHERE
@@ -26,9 +25,9 @@ from driftmap.outliers.gating.chi_squared import MOST_CHI2
 from driftmap.outliers.gating.state import FINAL_STEPS
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.structure import forest
-from driftmap.outliers.structure.ends import UNKNOWN_SIGMA, Ends
+from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 from driftmap.outliers.structure.placement import fitted, fitted_in_groups
-from driftmap.outliers.structure.trilateration import is_rough
+from driftmap.outliers.structure.trilateration import rough_ends
 
 _NO_NODES = np.empty(0, dtype=np.int64)
 _PLAY_M = 0.001  # Of a hinge. With less, rounding would drown what holds the roll.
@@ -72,31 +71,24 @@ def _linkages(selection: Selection, axles: Sequence[Axle], seated: Ints) -> Iter
     nodes = nodes[frames[nodes] != NOWHERE]
     hinges = keys.find_landmarks(keys.ids_of(nodes))
     order = forest.firsts(frames[nodes] * len(frames) + hinges)
-    if not forest.bridges(len(frames), frames[nodes[order]], hinges[order]).all():
-        rough = selection.solution.problem.end_node[rough_ends(selection.solution)]
-        order = order[~np.isin(nodes[order], np.setdiff1d(rough, seated))]
+    if forest.bridges(len(frames), frames[nodes[order]], hinges[order]).all():
+        return
+    rough = ints(rough_ends(selection.solution))
+    order = order[~np.isin(nodes[order], np.setdiff1d(rough, seated))]
     order = order[~forest.bridges(len(frames), frames[nodes[order]], hinges[order])]
     nodes, hinges = nodes[order], hinges[order]
     label = forest.joined(np.arange(len(frames)), frames[nodes], hinges)[hinges]
     for own in (np.sort(alike) for alike in batches(label)):
         ids = keys.ids_of(nodes[own])
-        sigma_m = np.sqrt(selection.solution.marginals.of_landmarks(nodes[own]).trace(axis1=1, axis2=2).max())
+        sharp = np.setdiff1d(nodes[own], rough)  # The others may be loose along an arc until they are linked.
+        sigma_m = np.sqrt(
+            selection.solution.marginals.of_landmarks(sharp).trace(axis1=1, axis2=2).max(initial=0)
+        )
         if sigma_m < _NEGLIGIBLE * UNKNOWN_SIGMA and not np.isin(ids, _surveyed(axles)).all():
             points = _laid_out(group, frames[nodes[own]], ids, selection.inliers.values[nodes[own]])
             lever_m = min(np.linalg.norm(np.ptp(points[x], axis=0)) for x in batches(frames[nodes[own]]))
             if sigma_m < (most := _NEGLIGIBLE * float(lever_m)) * _FREE_RAD:
                 yield _Linkage(nodes[own], frames[nodes[own]], ids, points, sigma_m / most)
-
-
-def rough_ends(solution: Solution) -> Ints:
-    """The sightings in use of each landmark that only rough ones hold."""
-    problem = solution.problem
-    holds = solution.inside[problem.end_claim] & ~problem.borrowed & (problem.end_node >= problem.pose_count)
-    is_polar, is_held = problem.polar[problem.end_claim], np.zeros(problem.node_count, dtype=bool)
-    is_held[problem.end_node[holds & ~is_polar]] = True
-    if len(ends := np.flatnonzero(holds & ~is_held[problem.end_node])):
-        is_held[problem.end_node[ends[~is_rough(Ends(problem), ends)]]] = True
-    return ends[~is_held[problem.end_node[ends]]]
 
 
 def _surveyed(axles: Sequence[Axle]) -> Ints:

@@ -11,18 +11,19 @@ from itertools import combinations
 
 import numpy as np
 
+from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.ragged import batches, ints
+from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.solver import solve
 from driftmap.gaussian.tables import NOWHERE
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.axles import Axle
 from driftmap.outliers.gating.resection import as_seen
 from driftmap.outliers.gating.state import FINAL_STEPS
-from driftmap.outliers.linkage import linked, rough_ends
+from driftmap.outliers.linkage import linked
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.structure.ends import ASSUMED_SIGMA_M
-from driftmap.outliers.structure.trilateration import APART_M
+from driftmap.outliers.structure.trilateration import APART_M, rough_ends
 
 # Solves; and solves times their claims and nodes. Beyond that, a side stays as odometry alone chose it.
 _MOST_SOLVES, _MOST_WORK = 64, 200_000
@@ -30,23 +31,27 @@ _HOPELESS = 100.0  # In gates: the χ² of a mirror image that no bending of the
 _ROUNDING = 1e-4  # In χ².
 
 
-def sided(selection: Selection, axles: Sequence[Axle]) -> Selection:
-    """With its linkages closed, too."""
-    ends, solution = rough_ends(selection.solution), selection.solution
-    ends = ends[selection.inliers.frames[solution.problem.end_node[ends]] != NOWHERE]
-    if not len(ends) or len(solution.loose):
-        return linked(selection, axles)
+def sided(selection: Selection, axles: Sequence[Axle]) -> tuple[Selection, set[Claim]]:
+    """With its linkages closed too, unless some hinges' ranges are false. Those came in with no test."""
+    frames = selection.inliers.frames
+    ends = {node: own for node, own in rough_ends(selection.solution).items() if frames[node] != NOWHERE}
+    if not ends or len(selection.solution.loose):
+        return linked(selection, axles), set()
     sides = _Sides(selection, ends)
     walls = sides.walls()
-    sides.try_flips(sorted(sides.ends.keys() - {node for wall in walls for node in wall}))
-    return sides.closed(walls, axles)
+    sides.try_flips(sorted(ends.keys() - {node for wall in walls for node in wall}))
+    values = sides.seated(walls)
+    return (
+        (selection, false)
+        if (false := sides.refuted(values))
+        else (sides.closed(walls, values, axles), false)
+    )
 
 
 class _Sides:
-    def __init__(self, selection: Selection, ends: Ints) -> None:
+    def __init__(self, selection: Selection, ends: dict[int, Ints]) -> None:
         problem = selection.solution.problem
-        self._best, self._problem, self._dim = selection, problem, problem.group.dim
-        self.ends = {int(problem.end_node[ends[x[0]]]): ends[x] for x in batches(problem.end_node[ends])}
+        self._best, self._problem, self._dim, self._ends = selection, problem, problem.group.dim, ends
         self._tie = selection.inliers.scale * gate(self._dim)
 
     def walls(self) -> list[dict[int, int]]:
@@ -54,9 +59,9 @@ class _Sides:
         keys, frames = self._problem.keys, self._best.inliers.frames
         shared: dict[tuple[int, int], dict[int, int]] = {}
         for copy, hinge in enumerate(keys.copies.tolist(), len(frames) - len(keys.copies)):
-            own, other = (copy, hinge) if copy in self.ends else (hinge, copy)
+            own, other = (copy, hinge) if copy in self._ends else (hinge, copy)
             is_sound = keys.landmarks[hinge - keys.pose_count] not in self._best.disputed
-            if own in self.ends and is_sound and frames[other] not in (frames[own], NOWHERE):
+            if own in self._ends and is_sound and frames[other] not in (frames[own], NOWHERE):
                 shared.setdefault((frames[own], frames[other]), {})[own] = other
         most = {frame: wall for (frame, _), wall in sorted(shared.items(), key=lambda item: len(item[1]))}
         return [wall for wall in most.values() if len(wall) > 1]
@@ -88,27 +93,45 @@ class _Sides:
                 places.append((node, other, ASSUMED_SIGMA_M))
         self._best = replace(self._best, elsewhere=places)
 
-    def closed(self, walls: list[dict[int, int]], axles: Sequence[Axle]) -> Selection:
-        """With each wall on its better side, if it fits on either."""
-        values, dim = self._best.inliers.values.copy(), self._dim
+    def seated(self, walls: list[dict[int, int]]) -> Floats:
+        """Values with each wall in the other frame's shape."""
+        values = self._best.inliers.values.copy()
         for wall in walls:
-            points = self._best.inliers.values[[*wall.values()], :dim]
-            values[[*wall], :dim] = as_seen(self._best.solution, [self.ends[node] for node in wall], points)
-        best, places = self._linked(values, axles, walls), list[tuple[int, Floats]]()
+            ends, points = (
+                [self._ends[x] for x in wall],
+                self._best.inliers.values[[*wall.values()], : self._dim],
+            )
+            values[[*wall], : self._dim] = as_seen(self._best.solution, ends, points)[0]
+        return values
+
+    def refuted(self, values: Floats) -> set[Claim]:
+        """The worst go first, since they strain the others."""
+        problem, inside = self._problem, self._best.solution.inside.copy()
+        copies = range(problem.node_count - len(problem.keys.copies), problem.node_count)
+        claims = problem.end_claim[ints(end for node in copies for end in self._ends.get(node, ()))]
+        claims = claims[problem.of_kind(Kind.DOUBTFUL)[claims]]
+        chi2 = self._best.solution.chi2[claims]
+        while chi2.max(initial=0.0) > self._tie and (found := self._solved(values, inside)):
+            values, chi2 = found.inliers.values, found.solution.chi2[claims] * inside[claims]
+            inside[claims[chi2 > max(self._tie, chi2.max() / 4)]] = False
+        return {problem.claims[claim] for claim in claims[~inside[claims]].tolist()}
+
+    def closed(self, walls: list[dict[int, int]], values: Floats, axles: Sequence[Axle]) -> Selection:
+        """With each wall on its better side, if it fits on either."""
+        best, rivals = self._linked(values, axles, walls), list[tuple[int, Floats]]()
         for nodes in map(list, walls):
             other = values.copy()
-            other[nodes, :dim] = self._mirrored(nodes, values)
+            other[nodes, : self._dim] = self._mirrored(nodes, values)
             gain = _chi2(best) - _chi2(trial := self._linked(other, axles, walls))
             if gain > 0:
                 best, values, other = trial, other, values
             if abs(gain) < self._tie:
-                places += zip(nodes, other[nodes, :dim], strict=True)
+                rivals += zip(nodes, other[nodes, : self._dim], strict=True)
         if best is None:
             return linked(self._best, axles)
         more = best.solution.problem.pose_count - self._problem.pose_count  # A linkage's poses come first.
-        seated = {node + more for wall in walls for node in wall}
-        kept = [x for x in best.elsewhere if x[0] not in seated or len(places)]
-        return replace(best, elsewhere=kept + [(x + more, at, ASSUMED_SIGMA_M) for x, at in places])
+        places = [x for x in best.elsewhere if not any(x[0] - more in wall for wall in walls)]
+        return replace(best, elsewhere=places + [(x + more, point, ASSUMED_SIGMA_M) for x, point in rivals])
 
     def _flips(self, nodes: list[int], excess: dict[int, float]) -> Iterator[list[int]]:
         """Each node; then, of those that tie, all and ever larger sets. A gain starts it again."""
@@ -133,7 +156,7 @@ class _Sides:
     def _mirrored(self, nodes: list[int], values: Floats | None = None) -> Floats:
         """Through the line or plane that is nearest to the poses which see them."""
         values = self._best.inliers.values if values is None else values
-        claims = self._problem.end_claim[np.concatenate([self.ends[node] for node in nodes])]
+        claims = self._problem.end_claim[np.concatenate([self._ends[node] for node in nodes])]
         poses, points = values[self._problem.anchor[claims], : self._dim], values[nodes, : self._dim]
         poses, middle = poses - poses.mean(axis=0), poses.mean(axis=0)
         normal = np.linalg.eigh(poses.T @ poses)[1][:, 0]
@@ -141,7 +164,7 @@ class _Sides:
 
     def _excess(self, node: int) -> float:
         """What the mirror image adds to the χ² of its sightings, from their poses as they are."""
-        problem, ends, values = self._problem, self.ends[node], self._best.inliers.values
+        problem, ends, values = self._problem, self._ends[node], self._best.inliers.values
         if not self._is_apart(node, point := self._mirrored([node])[0]):
             return np.inf
         claims, stated = problem.end_claim[ends], problem.end_value[ends, : self._dim]
@@ -153,9 +176,13 @@ class _Sides:
         return float(chi2 - self._best.solution.chi2[claims].sum())
 
     def _flipped(self, nodes: list[int]) -> Selection | None:
-        best, values = self._best, self._best.inliers.values.copy()
+        values = self._best.inliers.values.copy()
         values[nodes, : self._dim] = [self._mirrored([node])[0] for node in nodes]
-        inside = best.solution.inside & (best.inliers.frames[self._problem.anchor] != NOWHERE)
+        return self._solved(values, self._best.solution.inside)
+
+    def _solved(self, values: Floats, inside: Bools) -> Selection | None:
+        best = self._best
+        inside = inside & (best.inliers.frames[self._problem.anchor] != NOWHERE)
         solution = solve(self._problem, values, inside, best.inliers.frames, max_steps=FINAL_STEPS)
         if not solution.converged or len(solution.loose):
             return None

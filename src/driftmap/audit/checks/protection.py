@@ -22,8 +22,9 @@ _PASSES = 1e-6  # How often a true measurement fails the test.
 _GROSS_M, _GROSS_RAD, _STILL_M = 1e3, 1.0, 0.1
 _ROUNDED_SHARE, _CHECKED_SHARE = 1e-14, 1e-3
 _BORDER = 4.0  # So near the limits of what is unbounded, either reading is right.
-# Sums are rounded by 2% of a sigma, so a fault of five sigmas moves a position a tenth of its own otherwise.
-_ROUNDING_M, _ROUNDING_SIGMAS = 1e-3, 0.1
+# Messages are rounded by up to 2.5% in sigma, and a fault is up to six sigmas. So under it a position may
+# move otherwise by a part of its own sigma, however little the batch moves it.
+_ROUNDING_M, _ROUNDING_SIGMAS = 1e-3, 0.25
 
 
 class _Axes(NamedTuple):

@@ -17,7 +17,7 @@ from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _NO_BEARING_RAD, _ARC_RAD = 0.5, 0.04
-_STARTS, _SAMPLE = 6, 60  # For each coordinate of the move; and of a part's ranges.
+_STARTS, _SAMPLE = 6, 400  # For each coordinate of the move; and of a part's ranges.
 _APART_M = 0.5
 _TIE, _HOPELESS = 100.0, 1e4  # In χ²: after a solve, and before one.
 _MOST_WORK = 300_000  # Solves from other sides, times their variables.

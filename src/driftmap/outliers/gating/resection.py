@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.solution import Solution
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
@@ -50,8 +51,11 @@ def resected(state: State, matches: Ints, scale: float) -> Join | None:
     return _by_sightings(state, sightings, scale) or _by_surveys(state, surveys, scale)
 
 
-def as_seen(solution: Solution, ends: list[Ints], points: Floats) -> Floats:
-    """Points of another frame, moved together to where one frame's sightings of each fit best."""
+def as_seen(solution: Solution, ends: list[Ints], points: Floats) -> tuple[Floats, Floats]:
+    """Points of another frame, moved together to where one frame's sightings of each fit best.
+
+    Also returns the share of each one's sightings that agree.
+    """
     problem, dim = solution.problem, solution.problem.group.dim
     some = [spread(own, max(_MOST_SIGHTINGS // len(ends), 2)) for own in ends]
     claims, own = problem.end_claim[np.concatenate(some)], np.concatenate(some)
@@ -64,9 +68,10 @@ def as_seen(solution: Solution, ends: list[Ints], points: Floats) -> Floats:
         np.full(len(own), ASSUMED_SIGMA_M),
     )
     around = seen.poses[:, :dim].mean(axis=0), float(np.abs(seen.stated[:, 0]).mean() / 2)
-    return problem.group.from_local(
-        _motion(problem.group, seen, problem.group.polar_residual, *around)[0], points
-    )
+    motion, agreeing, _ = _motion(problem.group, seen, problem.group.polar_residual, *around)
+    counts = ints(map(len, some))
+    shares = np.bincount(np.repeat(np.arange(len(some)), counts)[agreeing], minlength=len(some)) / counts
+    return problem.group.from_local(motion, points), shares
 
 
 def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:

@@ -11,6 +11,7 @@ import numpy as np
 
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
+from driftmap.gaussian.solution import Solution
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.structure.ends import ASSUMED_SIGMA_M, Ends
@@ -71,6 +72,18 @@ def is_rough(ends: Ends, seen: Ints) -> Bools:
     """Which of those polar sightings give no point."""
     is_sharp = ends.sigma_m[seen] < _ROUGH * ends.problem.end_value[seen, 0]
     return ~(is_sharp & ends.whole[ends.problem.end_claim[seen]])
+
+
+def rough_ends(solution: Solution) -> dict[int, Ints]:
+    """By node, for each landmark that only rough sightings hold: those."""
+    problem = solution.problem
+    holds = solution.inside[problem.end_claim] & ~problem.borrowed & (problem.end_node >= problem.pose_count)
+    is_polar, is_held = problem.polar[problem.end_claim], np.zeros(problem.node_count, dtype=bool)
+    is_held[problem.end_node[holds & ~is_polar]] = True
+    if len(ends := np.flatnonzero(holds & ~is_held[problem.end_node])):
+        is_held[problem.end_node[ends[~is_rough(Ends(problem), ends)]]] = True
+    nodes = problem.end_node[ends := ends[~is_held[problem.end_node[ends]]]]
+    return {int(nodes[alike[0]]): ends[alike] for alike in batches(nodes)}
 
 
 def robust_costs(misfits: Floats, dim: int) -> Floats:

@@ -8,13 +8,14 @@ import pytest
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.review import review
+from driftmap.model.measurements import Sighting, Survey
 from driftmap.robot.queries import NearbyQuery
 from driftmap.virtual.questions import ask_all
 from tests.audit.worlds import widened
 from tests.engines.clustered.fleet.beacons import ranged
-from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_resection import lost
-from tests.engines.clustered.fleet.test_rough_sensors import TAGS, USUAL, drive
+from tests.engines.clustered.fleet.test_rough_sensors import RANGE_ALONE, TAGS, USUAL, drive
 
 WALL = {n: at for n, at in TAGS.items() if n % 2}
 DRIVES = {
@@ -63,3 +64,29 @@ def test_a_lost_robot_beside_a_wall_is_at_the_batch_and_is_told_that_the_wall_ma
     [tag] = (x for x in json.loads(table.query(1, NearbyQuery(100, 20.0)))["landmarks"] if x["id"] == 3)
     both = np.array([[0.0, -2.5], [0.0, 2.5]])
     assert sigmas(tag["mean"] - both, np.array([tag["covariance"]] * 2)).max() < 3
+
+
+def test_false_ranges_to_a_wall_are_rejected_and_leave_the_map_as_it_was():
+    log = lost(1, tags=WALL)
+    false = [m for m in log if isinstance(m, Sighting)][::15]
+    for m in false:
+        m.value[0] += 3.0
+    assert_kept(table := Table({0: drive(101, USUAL, WALL), 1: log}).rest())
+    assert table.snapshot(0).evidence.rejected.tolist() == [[1, m.seq] for m in false]
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_three_surveyed_beacons_shape_a_level_flight_that_may_be_on_either_side_of_them(seed):
+    log, places = ranged(seed, 3, dim=3, poses=300, turn=0.02, odometry=(0.02, 0.004), range_m=0.2)
+    surveys = [
+        Survey(seq=0, t=30.0, landmark=n, value=x.tolist(), sigma=[0.005] * 3) for n, x in enumerate(places)
+    ]
+    assert_kept(Table({0: renumbered([*log[1:], *surveys])}).rest())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a path and its tags never change sides together"
+)
+def test_two_straight_drives_with_ranges_alone_are_at_the_batch():
+    logs = {0: drive(104, RANGE_ALONE, WALL, poses=200), 1: lost(4, tags=WALL, start=(3.0, -1.0, 0.0))}
+    assert_kept(Table(logs).rest())
