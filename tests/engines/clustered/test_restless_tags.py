@@ -34,10 +34,13 @@ def test_it_goes_to_the_judge_and_the_path_stays_whole(reading):
     assert len(issued.doubtful) + len(owner.left_out()) > 0.7 * len(restless)
 
 
-def test_a_trusted_sighting_is_kept_though_the_rest_of_its_track_disagrees():
+@pytest.mark.parametrize(("off_m", "is_kept"), [(3.0, True), (90.0, False)], ids=["60 sigma", "1,800 sigma"])
+def test_a_trusted_sighting_is_kept_against_the_rest_of_its_track_until_trust_ends(off_m, is_kept):
     log = drive(2, 300)
-    log = with_prior(2, [*log, replace(log[-1], value=[100.0, 2.0], trusted=True)])
-    table = Table({0: log})
+    range_m, bearing = log[-1].value
+    log = with_prior(2, [*log, replace(log[-1], value=[range_m + off_m, bearing], trusted=True)])
+    table, seq = Table({0: log}), len(log) - 1
     table.run_for(25.0)
-    assert table.included(0) == {0: [[0, len(log) - 1]]}
-    assert len(log) - 1 not in table.snapshot(0).evidence.rejected[:, 1]
+    assert table.included(0) == {0: [[0, seq]]}
+    assert (seq not in table.snapshot(0).evidence.rejected[:, 1]) == is_kept
+    assert table.status(0).distrusted == ([] if is_kept else [(0, seq, seq)])

@@ -17,7 +17,7 @@ from driftmap.gaussian.factor import Kind
 class Clashes:
     def __init__(self, holdings: Holdings) -> None:
         self._holdings = holdings
-        self._known: dict[tuple[Shape, int, int], bool] = {}
+        self._known: dict[tuple[Shape, Shape], bool] = {}
 
     def among(self, items: Iterable[Item]) -> set[Item]:
         holdings, known, self._known = self._holdings, self._known, {}
@@ -25,8 +25,8 @@ class Clashes:
         clashing = set()
         for item, shape in ((item, shape) for item, shape in terms if item.needs and len(shape.informed)):
             for _, held in holdings.holding(shape.informed):
-                key = shape, held.name, held.landmark_count  # A sum takes no term that moves a tag.
-                self._known[key] = known[key] if key in known else clash(shape, held.shape())
+                key = shape, held.shape()  # Each version of a sum is sharper, and may tip the test.
+                self._known[key] = known[key] if key in known else clash(*key)
                 clashing |= {item} if self._known[key] else set()
         return clashing
 
