@@ -16,6 +16,8 @@ tried that guess on pose graphs too. It always failed, and wasted up to 2.9 s (`
 
 ## Priors are counted, not weighed
 
+The votes have since become [prices in one cost](one-cost.md).
+
 The leave-one-out test can't fault a prior that alone places a body: I − P is zero, and what stands in for it is
 rounding, which for a prior of 1 µm allows a rival only ten of its sigmas. Pricing such swaps by the truncated cost would
 also let two false closures beat a true prior. So priors go in first, by pairwise agreement, and at each cut that a few

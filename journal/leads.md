@@ -4,7 +4,6 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 
 | lead | what is known |
 | --- | --- |
-| over a floor tag, with range and bearing correlated at 0.99999, a fit can swing between points 2.4 cm apart | [1 of 40 drives](bugs/bug-correlated-sightings.md) |
 | search seeds 4400022 and 13000899 miss the truth | a false survey or prior has nothing against it, [as in 5335](bugs/bug-unsighted-wrong-survey.md). The search excuses one such place in 100, and these maps are smaller |
 | search seed 4400238 takes about 3 minutes of CPU | it breaks no promise |
 | a neighbour's copies of sealed terms are sent once | by reading: they are lost if that neighbour is gone too |
@@ -12,7 +11,6 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 | over 8 hours the least sigma fell to 0.9998 of the batch's | [not traced](bugs/bug-growth-over-a-shift.md) |
 | the audit's variances along unused 3D axes | unreliable [if it streams, or beside a lone compass](bugs/bug-audit-on-unused-axes.md) |
 | with odometry that is rough on one axis, one misread id was kept, at 1,244 sigma | on one input, in 0.4.1 too; [not traced](bugs/bug-misread-by-a-sharp-sensor.md) |
-| reversed odometry with a very rough sensor had 1,804 true sightings rejected | one of 47 fuzzed mines, in virtual time; not traced |
 | in 3D, tags 15 cm apart lost 11 true sightings | the same |
 | with compass priors alone, a sigma was 0.983 of the batch's | the same |
 | a plain restart moved a settled pose by 0.45 mm, near a pin and after an old disk | seen once; 27 aimed tries did not repeat it |

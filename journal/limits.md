@@ -13,6 +13,7 @@ README, or one of these. The test for being here is that two worlds give a robot
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
 | a false measurement that nothing contradicts | the data are those of a mine in which it is true |
+| a run of closures that alone places a path, against one survey on that path | either the run is 30 m off, or the robot is 30 m further on and the survey is off. The claims are the same, with one mistake in each. The means follow the run, which alone makes a frame, and the conflict is listed and covered (`tests/outliers/test_short_runs.py`) |
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
 | two mines with no surveys, no grid and the same spacing of tags | a day in one has the data of a day in the other, so `--from` takes it |

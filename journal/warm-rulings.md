@@ -1,5 +1,7 @@
 # Warm rulings that agree with cold ones
 
+This design is gone: [a verdict now has no history](verdicts-without-history.md).
+
 **Problem.** A restarted robot solves from nothing and must match peers that decided step by step. Yet 400 robots
 can't each afford a cold ruling per belief: in a profile of real processes, `decide` took 30% of a robot's CPU.
 

@@ -18,3 +18,5 @@ Of 40 drives with such a sensor, 13 windows were wrong, and now none is. With an
 **Left.** That one window. And a fit can swing for ever between two points near its minimum: one pose by 2.4 cm, in one of 40 other drives. The steps are not damped.
 
 **Tests.** The first two in `tests/engines/clustered/fleet/test_near_passes.py`.
+
+**Since then.** The swing is [damped](../weak-witnesses.md#two-leads-traced).

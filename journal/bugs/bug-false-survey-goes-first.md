@@ -20,3 +20,5 @@ Another 92 miss because nothing contradicts the false one.
 **Left.** Only one is swapped at a time, and none if over 32 fail. Among surveys that are nearly in line in space, a false one is still believed in 1 of 30 draws of one such graph, against 8. That was not traced.
 
 **Tests.** `tests/outliers/test_contests.py`, with an expected failure.
+
+**Since then.** [One cost](../one-cost.md) now decides, and none of 400 draws misses.

@@ -1,4 +1,4 @@
-# A false `trusted` sighting left a "settled" map 0.2 m from the batch (guarded, still open)
+# A false `trusted` sighting left a "settled" map 0.2 m from the batch
 
 **Found by** a tester of real use, a model.
 
@@ -12,3 +12,5 @@ none, the piece looks clean. The map then bends it by a χ² of 10⁵, which its
 Flagging a trusted sighting at another tag's spot, and issuing its piece step by step, would mend only that piece. The force goes round the whole loop between the two tags, through sums and peers' pieces too.
 
 **Tests.** `tests/outliers/test_open_verdicts.py`: one for the guard, and an expected failure for the batch.
+
+**Since then.** [Trust ends at 100 sigma](../limits-of-trust.md), and the tests are in `tests/outliers/test_trust.py`.

@@ -1,4 +1,4 @@
-# Glimpses of a surveyed mark beside a tag were rejected. Fixed in part
+# Glimpses of a surveyed mark beside a tag were rejected
 
 **Found by** a tester, a model.
 
@@ -19,3 +19,5 @@ of a surveyed id had outvoted its survey. So a few lone sightings that fit anoth
 know that such a sighting may join no frames, and pass no wide gate. Neither was tried.
 
 **Tests.** `tests/engines/clustered/fleet/test_marks.py`, with an expected failure, and `test_glimpses_of_a_surveyed_mark_beside_a_tag_are_kept`.
+
+**Since then.** The rest is [mended](../weak-witnesses.md): the judge tests such a glimpse.

@@ -1,4 +1,4 @@
-# Ranges alone, with a scale error of 5%: slow solves, and true ranges rejected (open)
+# Ranges alone, with a scale error of 5%: slow solves, and true ranges rejected
 
 **Found by** a tester, a model, who measured solves 7 to 15 times slower than on 0.4.0. The rejections were found by the fixer, a model.
 
@@ -9,3 +9,5 @@ stayed `stalled`. Using those priors under a bias takes five selections for one.
 for a bias only once a prior or survey fails. No fix was tried.
 
 **Test.** An expected failure in `tests/engines/clustered/fleet/test_ranges_alone.py`, for the rejections. The time has none.
+
+**Since then.** The rejections are [mended](../weak-witnesses.md). The solves are no faster.

@@ -13,3 +13,5 @@
 **Left.** The true survey is still rejected, and the means are still 155 m off, so the audit fails that answer. If the survey is the false one, it may call the error bars inflated.
 
 **Tests.** `tests/outliers/test_short_runs.py`, with an expected failure.
+
+**Since then.** It is [a limit](../limits.md): the twin worlds have one answer, which lists the conflict and covers both.

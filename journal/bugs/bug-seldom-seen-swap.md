@@ -1,4 +1,4 @@
-# A swapped tag that is seldom sighted is not disputed (open)
+# A swapped tag that is seldom sighted is not disputed
 
 **Found by** the last tester of 0.4.2, a model, aiming at [the fix for swaps](bug-tag-in-anothers-bracket.md). 0.4.1 disputes neither tag.
 
@@ -11,3 +11,5 @@ never to have left.
 **To try.** Place each lone sighting by its own value. Nothing was tried, as it was found after the release's engine was final.
 
 **Test.** `test_both_swapped_tags_are_disputed_where_one_robot_sights_them_seldom`, expected to fail.
+
+**Since then.** It is [mended](../weak-witnesses.md), and its test passes.

@@ -1,4 +1,4 @@
-# Seed 12000295: a slip is kept, and one true survey rejected (open)
+# Seed 12000295: a slip is kept, and one true survey rejected
 
 **Found by** the fault search.
 
@@ -9,3 +9,5 @@ conflicts are listed, so error bars cover the survey; the audit fails the answer
 the survey, and a false one would be believed with tight error bars. We changed nothing.
 
 **Tests.** `tests/virtual/test_even_sides.py`: one for the conflict, and an expected failure.
+
+**Since then.** It is mended: two sightings side with the survey, so the step loses by [the one cost](../one-cost.md).

@@ -28,3 +28,5 @@ Looking for a bias in the judge when many steps fail brought 15 rejected steps d
 **Cost.** Up to three more selections from nothing, for each belief that suspects a bias. Two more fits where a screening fit is not quiet.
 
 **Tests.** `tests/outliers/test_biased_odometry.py`, and `tests/engines/clustered/fleet/test_wrong_wheels.py`.
+
+**Since then.** The 15 mm are [mended](../weak-witnesses.md).
