@@ -1,6 +1,7 @@
 """Two robots' folders in which release 0.3.0 has summed three sightings of tag 2 as tag 8, which is 48 m on.
 
 Robot 1 made them, and was then given the true survey of tag 8. That release rejected the survey.
+A second pair of folders has no survey.
 """
 
 import tarfile
@@ -17,9 +18,8 @@ from tests.engines.clustered.fleet.contact import assert_each_is_right
 from tests.engines.clustered.release_0_2.test_upgrade import Folder, Returning
 
 
-@pytest.mark.parametrize("robots", [(0, 1), (0,)], ids=["whole fleet", "owner gone"])
-def test_a_survey_outweighs_a_few_summed_sightings_at_another_tags_spot(tmp_path, robots):
-    with tarfile.open(Path(__file__).with_name("misread_id.tar.xz")) as packed:
+def upgraded(name, tmp_path, robots):
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as packed:
         packed.extractall(tmp_path, filter="data")
     logs = {robot: list(read_log(tmp_path / str(robot))) for robot in (0, 1)}
     with ExitStack() as stack:
@@ -28,7 +28,18 @@ def test_a_survey_outweighs_a_few_summed_sightings_at_another_tags_spot(tmp_path
         assert fleet.settle() is not None
         snapshots = list(map(fleet.snapshot, robots))
     assert_each_is_right(snapshots, logs)
-    for snapshot in snapshots:
+    return snapshots
+
+
+@pytest.mark.parametrize("robots", [(0, 1), (0,)], ids=["whole fleet", "owner gone"])
+def test_a_survey_outweighs_a_few_summed_sightings_at_another_tags_spot(tmp_path, robots):
+    for snapshot in upgraded("misread_id", tmp_path, robots):
         tags, evidence = snapshot.landmarks, snapshot.evidence
         assert np.allclose(tags.means[tags.ids == 8], tag_at(2, 8), atol=0.02)
         assert not len(evidence.rejected) and set(evidence.anonymous[:, 3].tolist()) == {8}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is held speaks against that tag")
+def test_a_tag_that_only_summed_misreadings_place_is_left_out(tmp_path):
+    for snapshot in upgraded("misread_id_unsurveyed", tmp_path, (0, 1)):
+        assert 8 not in snapshot.landmarks.ids
