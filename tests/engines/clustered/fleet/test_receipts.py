@@ -112,7 +112,7 @@ def test_copies_that_were_made_alone_are_handed_out_with_later_ones_even_after_a
     table.run_until(110.0)
     table.reboot(0)
     table.heal()
-    table.run_for(8.0)
+    table.run_for(10.0)
     own, *given = copies()
     assert 0 < len(given[0]) < len(own) - 2
     table.rest().run_for(10.0)
