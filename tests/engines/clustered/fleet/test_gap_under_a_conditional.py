@@ -14,9 +14,11 @@ from tests.engines.clustered.fleet.test_partial_catch_up import SPARSE, tight
 PIN = 120
 
 
-def told_in(parts):
+def told_in(parts, slip_m=0.0):
     """With a pause after each part."""
     log = located(240, 0, **SPARSE | {"at_once": True})
+    slipped = next(m.seq for m in log if getattr(m, "to", 0) == PIN)
+    log[slipped] = replace(log[slipped], value=[log[slipped].value[0] + slip_m, *log[slipped].value[1:]])
     table = Table({0: [], 1: located(240, 1, **SPARSE)})
     for part in parts:
         table.give(0, [m for m in log if getattr(m, "pose", getattr(m, "to", 0)) in part])
@@ -39,3 +41,13 @@ def test_the_first_lifes_conditional_does_not_count_beside_that_raw_path(monkeyp
     flooded = Record(1, topic_of(Subject.RELIC, 2), span, span, 0, relics.to_bytes(record))
     table.engine(0).absorb(Change([], [flooded]))
     assert (table.engine(0).poses(PIN, PIN, 1).covariances == before.covariances).all()
+
+
+def test_nor_beside_a_step_that_is_left_out():
+    wanted = 0, topic_of(Subject.CONDITIONAL, 2), PIN
+    (record,) = (x for x in told_in([range(240)]).records[::-1] if (x.owner, x.topic, x.first) == wanted)
+    table = told_in([range(240)], slip_m=1.0)
+    before, span = table.snapshot(1), relics.span_of(record)
+    flooded = Record(0, topic_of(Subject.RELIC, 2), span, span, 0, relics.to_bytes(record))
+    table.engine(1).absorb(Change([], [flooded]))
+    table.assert_same(before)
