@@ -372,3 +372,17 @@ def test_a_trusted_copy_that_comes_just_before_the_peers_term_counts_once():
     bench.waiting[1] = late
     bench.settle().terms |= on_its_way
     assert len(bench.settle().rejected()) == 1
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_repeated_ask_changes_no_force_though_its_pose_has_been_summed_since(restarts):
+    bench = Bench(2, convoy(2, POSES, [(0, 170, 1, 170), (0, 200, 1, 200)], sigma=(0.2, 0.04)))
+    bench.paths[1].raw = range(200, POSES)
+    asks = [letter for letter in bench.settle().sent if letter.sender == 0]
+    before = bench.forces(1)
+    assert before.any() and len(bench.promoted) == 1
+    bench.paths[1].raw = range(0)
+    if restarts:
+        bench.start(1)
+    bench.mail += asks
+    assert np.array_equal(bench.settle().forces(1), before)
