@@ -65,6 +65,21 @@ def test_an_untagged_stretch_is_raw_between_two_summed_ones():
     assert [owner.path.is_summed(pose) for pose in (100, 1000, 1900, 2000)] == [True, False, True, None]
 
 
+@pytest.mark.parametrize("tags", [30, 60])
+def test_a_chamber_with_many_tags_in_view_is_summed_like_a_tunnel(tags):
+    rng, sigma = np.random.default_rng(0), [0.05, 0.01]
+    places = np.array([[3 + 24 * (n / tags - 0.5), (-8, -3, 3, 8)[n % 4]] for n in range(tags)])
+    log = [m for m in drive(2, 120) if isinstance(m, Odometry)] + [
+        Sighting(
+            seq=0, t=pose / 20, pose=pose, landmark=tag, value=rng.normal(value, sigma).tolist(), sigma=sigma
+        )
+        for pose in range(120)
+        for tag, value in enumerate(GROUPS[2].polar(places - [0.05 * pose, 0])[0])
+    ]
+    owner = Owner(2, with_prior(2, sorted(log, key=lambda m: m.t))).feed(batch_size=10 * tags)
+    assert is_right(owner) and len(owner.terms) == 1 and not owner.bodies()
+
+
 def test_flushing_at_any_moment_changes_nothing():
     owner = Owner(2, with_prior(2, drive(2, 700)))
     for until in np.sort(np.random.default_rng(0).integers(300, len(owner.log), 40)).tolist():
