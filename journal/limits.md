@@ -20,6 +20,7 @@ README, or one of these. The test for being here is that two worlds give a robot
 | one or two old measurements in a new day | equal values that few are what two honest drives can give |
 | a lone closure between two frames counts as rejected | a false one gives the same data, and would put a whole frame in the wrong place |
 | a dead robot's part of an unsound sum stays out | a sum can't be taken apart, and the measurements died with their owner |
+| a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk, inside a raw piece with tags | a term or a piece has a few numbers for each tag, and its lost measurements hundreds. Change their noise so that it stays the same and the pin moves: the inputs are equal, and the closure needs another answer. [Where no answer would feel that](rough-pins.md), two tellings lose nothing. The status has the rest as `left_out` |
 | 503 on a locked log, and 429 under load | nothing may be acknowledged that is not on disk, and no queue is endless |
 | the audit passes 0.9995 of a sigma | that is the 0.1% of variance within which the interface counts two beliefs as one |
 | ages need clocks in step | a relayed age can't tell a clock's offset from a delay on the way, once its origin is gone |

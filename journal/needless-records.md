@@ -1,0 +1,34 @@
+# Raw records that were made for nothing
+
+**The problem.** In four hours of 400 robots a robot's raw records grew from 1,500 to 5,942, a solve from 244 to 761 ms, and its CPU from 27 to 44 ms a second. With priors and surveys as the only raw records,
+the last solve was a fifth as long. A wrapper logged why each was made.
+
+| raw records, with the conditionals that they bring | minute 15 | hour 1 | hour 2 | hour 3 | hour 3.9 |
+| --- | --- | --- | --- | --- | --- |
+| conditionals left by joints that were taken for lost | 0 | 44 | 347 | 903 | 1,801 |
+| pieces that failed on [a barely seen tag](barely-seen-tags.md), and closures on them | 64 | 328 | 708 | 1,257 | 1,533 |
+| other raw path, and closures on it | 40 | 236 | 320 | 434 | 517 |
+| closures that are too strong, or have no common tags | 468 | 606 | 722 | 865 | 987 |
+| priors, surveys and flooded terms | 928 | 930 | 941 | 960 | 1,104 |
+
+**The first row was a bug that speeds up.** A sum's boundary is believed whole or not at all. After 5 s with one need unmet, every owner issued its joints in it again, raw. The piece was withdrawn when the
+sum came, but its two conditionals stayed, since the set of pins never shrank. The median boundary grew from 7 ranges of 6 owners to 109 of 48. That the run's losses began so is inferred: all that were looked up were in boundaries.
+
+| four robots, with every boundary's need unmet for 23 to 30 s | records flooded for the one joint | raw records that each robot is left with |
+| --- | --- | --- |
+| undisturbed | 0 | 20 |
+| before, while driving or at a stop | 6 | 22 |
+| a driving robot waits for the need | 0 | 20 |
+| at a stop it can't wait, but releases the pins afterwards | 6 | 20 |
+
+The unmet need was forced. No fleet of this size meets one by itself, and the long shift was not run again.
+
+- **Waiting needs no timer.** A custodian adds a joint only while it holds the need, so that is in some sum. The owner's own answers draft the joint raw meanwhile. At rest it must have shared everything, so the 5 s
+  still hold there. They also hold while a sum is skipped, since the need may then never be met.
+- **Only this life's ties are released.** An earlier life's piece may have pins for closures that this one has never heard of. So a restart between the loss and the return leaves two conditionals.
+- **A withdrawn conditional became a relic for good,** and a holder flooded it again, since it could still be used. Now a relic conditional is dropped if nothing names its pin, and its owner has no other relic that the sums lack.
+  My first rule kept those that open summed path. But the pin after a lost joint is just such a one.
+
+**Not done.** Keeping old joints apart from new ones, so that one unmet need costs less. Summing raw path once its ground is known, and turning promoted closures into terms, which the other rows need.
+
+**Tests.** `tests/engines/clustered/fleet/test_needless_records.py`.

@@ -1,0 +1,43 @@
+# A pin that only the shorter telling has
+
+**The problem.** A robot shares some path, and closures pin poses near its end. It loses its disk, shares more of the same path among strangers, and dies. The longer term has no such pins, and the conditionals of the
+shorter telling don't know the path beyond it. So survivors kept the closures and lost up to 500 measurements, or the reverse. That was 9 of the 11 failures that a trial of [receipts](receipts.md) left,
+and with receipts in the engine 14 of 300 schedules aimed at second lives. No record has the exact conditional ([limits](limits.md)).
+
+| option | why not, or what it gave |
+| --- | --- |
+| the closure always gives way | Built. It loses a closure in place of a piece, so something is still lost. A sharp closure also drops out whenever a term arrives before its conditionals, which `test_two_lives.py` forbids |
+| use the outdated conditional as it is | An earlier trial put a tag out of tolerance that way. The test's closures are sharp |
+| keepers hold the raw measurements, or each pose's mean | 57% more radio, or an estimated 600 B beside a term of 350 |
+| a life in doubt pins the poses of its own waiting closures | Exact, but it floods a conditional for each, and it can't know of its peers' closures |
+| hold closures back until the path has gone past them | A stop must flush them, and raw path would wait half a minute |
+| bound the error from the closure's sigmas alone | An ordinary closure is only 5 times as loose as its pin, so nearly all would fail, though their real error is 0.02 mrad |
+| **use it, and ask the solved belief who would notice** | all 14 pass |
+
+**The bound.** Given the tags, the lost path moves a pin by less than the pin's own sigma. Noise in conditionals with the whitened Jacobian J moves the belief by Σ Jᵀ, which takes three more solves a pin with the
+factor that is there. If no tag and no other robot's pose moves by 2.5 mm or 0.25 mrad for that whole sigma, the pins stay. Otherwise the belief is chosen again without them, as it was before.
+
+| four closures within 140 poses of the shorter telling's end; their sigmas | the bound: mm, mrad, share of a variance | the real error with no bound | verdict |
+| --- | --- | --- | --- |
+| 50 mm, 10 mrad | 0.3, 0.07, 0.1% | 0.08 mm | used |
+| 20 mm, 4 mrad | 1.5, 0.29, 2% | 0.3 mm | not |
+| 5 mm, 1 mrad | 4.5, 0.8, 20% | 0.6 mm, 0.05 mrad | not |
+| 1 mm, 0.2 mrad | 5.3, 0.9, 29% | 1.0 mm, 0.06 mrad | not |
+
+That is one draw, raw and summed alike, and the least sigma ratio was 1.049 in all. The aimed schedules had bounds of up to 0.7 mm, 0.14 mrad and 1.1%.
+
+**What the first version missed.**
+
+- A rough pin is not chained to the other telling's pins, so the belief takes neighbours for independent. Beside a very sharp pin that understates a variance by the *root* of the rough pin's share: 17% for 3%.
+  The bound now adds twice the root of the two shares' product, for pins near enough to be correlated. No run had shown it.
+- It leaves out how the lost path would change the pin's gains on the tags. I estimate 3% of a variance at the limit, and the table shows nothing of it.
+- Raw path is tied to summed path at a pin too, and lost one step for want of it (schedule 126). A step that one life had doubted was no link for a stand-in (289).
+- An owner with a short log places its own poses by that log, and not by a rough pin.
+
+**Cost.** Nothing is sent or stored. The second choice and the bound are worked out only while a named pose is absent and an unused record could supply it.
+
+**A piece whose end the log has lost** is the other half of the same cause. Its owner could not cut it at a new pin, so a closure stalled every robot. With A the log's part, the rest is max (F − A) over the first pose.
+For odometry alone that is well conditioned, even where one step of 199 is lost: bent by two sigmas, the pieces are within 0.2 mm and 0.5% of the batch. The rest keeps the checksum of the whole, so other measurements under
+those `seq`s are still noticed. Among tags the first pose's hold fades, and rounding is amplified by its inverse square, so that is not built. A conditional on both ends would serve, but a factor has room for one pose.
+
+**Tests.** `tests/engines/clustered/fleet/test_rough_pins.py`, `tests/engines/clustered/test_remainder.py`, and cases 7, 126, 289 and 1015 of `tests/virtual/test_lost_disks.py`.
