@@ -34,6 +34,9 @@ That is one draw, raw and summed alike, and the least sigma ratio was 1.049 in a
 - Raw path is tied to summed path at a pin too, and lost one step for want of it (schedule 126). A step that one life had doubted was no link for a stand-in (289).
 - An owner with a short log places its own poses by that log, and not by a rough pin.
 
+**Two chains on the same path need no bound.** In space, one of about 250 further schedules had two lives' pins alternate along one summed piece, too strongly held to be rough. Given the tags a path is a Markov chain, so
+of two pins that are given the same one, the later is restated as given the earlier. That keeps each pin's own marginal, and eleven sharp closures then end within 1 mm of the batch.
+
 **Cost.** Nothing is sent or stored. The second choice and the bound are worked out only while a named pose is absent and an unused record could supply it.
 
 **A piece whose end the log has lost** is the other half of the same cause. Its owner could not cut it at a new pin, so a closure stalled every robot. With A the log's part, the rest is max (F − A) over the first pose.

@@ -3,10 +3,13 @@
 That life's conditionals need terms that are not in use. But given the pins on both sides, a pose depends on
 the path between them alone. So where both lives have those two pins, the one says where the later pin is, and
 the other where the poses between them are.
+
+Two lives may also have made conditionals from the same path, each for pins of its own. Given the tags a path
+is a Markov chain, so of two pins that are given the same one, the later can be restated as given the earlier.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import replace
 from functools import lru_cache
 
@@ -33,6 +36,42 @@ def bridges(
                 break
 
 
+def interleaved(
+    current: Sequence[Item], absent: Set[PoseKey]
+) -> Iterator[tuple[tuple[Item, ...], list[Item]]]:
+    """The same, where conditionals that all fit the summed path don't form one chain."""
+    stated = {_factor(item).anchor: item for item in current}
+    for owner in sorted({robot for robot, _ in absent & stated.keys()}):
+        chain = {pin: item for pin, item in sorted(stated.items()) if pin[0] == owner}
+        for pin in chain:
+            given = _factor(chain[pin]).poses
+            for later in (x for x in chain if x > pin and given and _factor(chain[x]).poses == given):
+                chain[later] = _given(chain[later], chain[pin]) or chain[later]
+        if made := [item for pin, item in chain.items() if item is not stated[pin]]:
+            yield tuple(stated[pin] for pin in chain), made
+
+
+@lru_cache(maxsize=1024)
+def _given(later: Item, earlier: Item) -> Item | None:
+    """The later pin's noise is the earlier one's, carried on, and some that is its own. None if it has none."""
+    far, near = _factor(later), _factor(earlier)
+    group = GROUPS[near.landmark_values.shape[1]]
+    poses = {near.poses[0]: group.identity()} | {
+        x.anchor: group.inverse(x.pose_values[0]) for x in (near, far)
+    }
+    points = _points(group, [near, far], poses)
+    first, second = (_rows(group, factor, poses, points) for factor in (near, far))
+    try:
+        carried = second[:, : group.dof] @ np.linalg.inv(first[:, : group.dof])
+        own = np.linalg.cholesky(np.eye(group.dof) - carried @ carried.T)
+    except np.linalg.LinAlgError:
+        return None
+    rows = np.linalg.solve(own, second - carried @ first)
+    claim = replace(later.claims[0], factor=_stating(group, rows, far.anchor, (near.anchor,), poses, points))
+    assert later.window
+    return replace(later, claims=(claim,), window=(near.anchor[1], later.window[1]))
+
+
 def _factor(conditional: Item) -> Factor:
     factor = conditional.claims[0].factor
     assert factor
@@ -55,18 +94,15 @@ def _bridged(chain: tuple[Item, ...], end: Item) -> list[Item]:
     factors = [*map(_factor, chain)]
     group = GROUPS[factors[0].landmark_values.shape[1]]
     poses, points = _laid_out(group, [*factors, _factor(end)])
-    dof, size, keys = group.dof, group.dof * len(chain), [*poses]
+    dof, size = group.dof, group.dof * len(chain)
     rows = np.linalg.qr(np.vstack([_rows(group, factor, poses, points) for factor in factors]))[1]
     rows[size - dof :] = _rows(group, _factor(end), poses, points)
     # From the last pin back, so that each is left given the one before.
     order = np.arange(size).reshape(-1, dof)[::-1].ravel()
     turn = np.linalg.qr(rows[:, order])[0]
-    made, at = [], np.array([*points.values()]).reshape(-1, group.dim)
+    made = []
     for item, old, own in zip(chain, factors, np.split(turn.T @ rows, len(chain))[::-1], strict=True):
-        pose, given = poses[old.anchor], [own[:, dof * keys.index(key) :][:, :dof] for key in old.poses]
-        pulls = own[:, dof * len(keys) : -1].reshape(dof, -1, group.dim) @ group.rotation(pose)
-        root, seen = np.hstack([*given, pulls.reshape(dof, -1)]), group.to_local(pose, at)
-        new = replace(old, landmarks=(*points,), landmark_values=seen, root=root, target=-own[:, -1])
+        new = _stating(group, own, old.anchor, old.poses, poses, points)
         assert item.window and end.window
         made.append(
             replace(
@@ -76,18 +112,40 @@ def _bridged(chain: tuple[Item, ...], end: Item) -> list[Item]:
     return made
 
 
+def _stating(
+    group: Group,
+    rows: Floats,
+    pin: PoseKey,
+    given: tuple[PoseKey, ...],
+    poses: dict[PoseKey, Floats],
+    points: dict[int, Floats],
+) -> Factor:
+    """The conditional that has those `_rows`."""
+    dof, pose, at = group.dof, poses[pin], np.array([*points.values()]).reshape(-1, group.dim)
+    pulls = rows[:, dof * len(poses) : -1].reshape(dof, -1, group.dim) @ group.rotation(pose)
+    root = np.hstack(
+        [*(rows[:, dof * [*poses].index(key) :][:, :dof] for key in given), pulls.reshape(dof, -1)]
+    )
+    values = group.between(pose, np.array([poses[key] for key in given]).reshape(-1, group.size))
+    return Factor(pin, given, values, (*points,), group.to_local(pose, at), root, -rows[:, -1])
+
+
 def _laid_out(group: Group, factors: list[Factor]) -> tuple[dict[PoseKey, Floats], dict[int, Floats]]:
     """A chain's pins, in order, and then the one that it is given; and the tags, by id. `end` comes last."""
     poses = {factors[0].anchor: group.identity()}
     for factor in factors[1:-1]:
         poses[factor.anchor] = group.compose(poses[factor.poses[0]], group.inverse(factor.pose_values[0]))
     poses |= dict(zip(factors[0].poses, factors[0].pose_values, strict=True))
+    return poses, _points(group, factors, poses)
+
+
+def _points(group: Group, factors: list[Factor], poses: dict[PoseKey, Floats]) -> dict[int, Floats]:
     points = {
         tag: point
         for x in factors
         for tag, point in zip(x.landmarks, group.from_local(poses[x.anchor], x.landmark_values), strict=True)
     }
-    return poses, dict(sorted(points.items()))
+    return dict(sorted(points.items()))
 
 
 def _rows(group: Group, factor: Factor, poses: dict[PoseKey, Floats], points: dict[int, Floats]) -> Floats:
