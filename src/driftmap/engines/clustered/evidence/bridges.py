@@ -53,7 +53,7 @@ def interleaved(
 
 @lru_cache(maxsize=1024)
 def _given(later: Item, earlier: Item) -> Item | None:
-    """The later pin's noise is the earlier one's, carried on, and some that is its own. None if it has none."""
+    """The later pin's noise is the earlier one's, carried on, and some of its own. None if it has none."""
     far, near = _factor(later), _factor(earlier)
     group = GROUPS[near.landmark_values.shape[1]]
     poses = {near.poses[0]: group.identity()} | {
