@@ -13,8 +13,9 @@ The growth stays, since [GNC was far slower](outlier-judging.md).
 | one cost, with every tie listed, and steps challenged like anchors | 7 | 42 |
 | a trial's outcome is the cheaper of "without the group" and "after its retry"; a hinge is no mistake; the likeliest rival is tested from inside | 3 | 37 |
 | a step is not barred where an anchor would do as well | 2 | 37 |
+| **the end, on as many mines that we had not looked at** | **1, for 29 before** | **34, for 68** |
 
-The two that remain are false priors in space. One is contradicted by a single lone sighting, which is likelier misread. The other loses to the explanation by drift, which still has a score of its own. Of those with two mistakes we traced about ten: most had a second false anchor that nothing checks.
+The two that remain of the first mines are false priors in space. One is contradicted by a single lone sighting, which is likelier misread. The other loses to the explanation by drift, which still has a score of its own. Of those with two mistakes we traced about ten: most had a second false anchor that nothing checks.
 On 30 pose graphs, public or made up and with up to 90% false closures, the same numbers of closures are kept and lost, in the same time. Among four surveys nearly in line in space, 0 of 400 draws miss; 1 of 200 did.
 
 ## The prices
