@@ -10,6 +10,9 @@ README, or one of these. The test for being here is that two worlds give a robot
 | a refused post may turn up after a power loss | a sync that fails doesn't say what reached the platter, and the same disk would have to record the refusal |
 | a shortened log with no mark passes | it is, byte for byte, the folder of a robot that was told less |
 | an old disk leaves out its last poses, and other measurements under used `seq`s stall a robot | peers' evidence names measurements that no log has, so no batch solution over it exists |
+| what a lost disk had never shared is as old as its second post | a cut-off robot takes measurements in and is wiped, or else its client held them back. Every later input is equal, and the first post's time differs |
+| if both logs of one id are dead, clocks say which stands | two drives among strangers to each other, in either order, leave the same records but for their times |
+| another robot's closure to a new drive names the old id | it has only an id and a pose number, and both drives may have that pose |
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
 | a false measurement that nothing contradicts | the data are those of a mine in which it is true |

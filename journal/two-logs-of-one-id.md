@@ -60,11 +60,20 @@ These were reasoned, and not built.
 - By reading: a stranger kept the ends of an outcast's closures, which went on pulling under seqs that now named the first drive's steps (1.5 mm). It now notes which life asked.
 - After a copy of a running disk, the fleet's next mark was the first life's newest, so a new drive was acknowledged and ignored until it was as long as all that was lost. Keeping every term's mark
   everywhere would be 3 MB a shift at 400 robots. Neighbours now remember the old marks in memory, and one is flooded when a life turns up that inherited less.
+- I first kept replaced records in the archive, beside relics. A start then took them for relics, so a restart changed a belief (seed 9102818). Offering them as relics all the time made that seed lose 35 measurements
+  instead, which I did not trace. They are now notes, and unused unless a life is cast out.
 
 ## What is left
 
 - That last drive still shows only at the next mark, about 15 s on. Until then the robot answers from it and its peers' maps don't change (`test_it_shows_even_before_that`, an expected failure).
+- After such a copy only the robot itself can compare the two logs, since they have no mark in common. Holders mix them until it renounces, a second or two after they meet (seed 115), or for good if it
+  gave the drive to strangers and died (the second expected failure). Marks at round seqs in every state would close that, for 4 B a term and several more records a life.
 - A sum can arrive before its author's marks, and is then used beside the other log for a moment. Its term is a true measurement of the mine, and only its name is wrong. Holding such sums back would shrink beliefs after every ordinary restart.
 - A first drive that only an earlier release ever ran has no mark before seq 7.
 - If the second owner dies before it hears of the first drive, the clocks decide; and other robots' closures to the new drive name the old id. See `limits.md`.
 - Where the old log was posted again for a while and the new drive then began, the cut is after the last mark that agrees, so up to a term may count under both ids. `--from` gives the exact seq.
+
+## Cost
+
+16 robots of `underfold` for 150 s in virtual time, with the authors and marks switched off and on, on three seeds: 2,020, 2,199 and 2,346 kB became 2,068, 2,242 and 2,416, or 2 to 3% more.
+Part of that is paid once a life: three or four records of about 12 B. The raw records (49, 127, 154 against 48, 127, 154) and the settling (2.0 to 2.5 s) did not change, and the CPU was within the noise.

@@ -1,4 +1,4 @@
-# `peer_age_s` is too young for what a lost disk had never shared. Open
+# `peer_age_s` is too young for what a lost disk had never shared. Undecidable
 
 **Found by** testers, models, in most recorded runs with wipes: by 2 to 10 s. One report, of 7 s, blamed an old disk.
 
@@ -6,4 +6,4 @@
 
 **Why it stays.** The first time is on no disk. The measurement's `t` can't stand in: a log that a client held back, or replays at speed, has old times too, and its age would then be too great. The audit accepts either post.
 
-**Test.** `test_what_was_never_shared_is_as_old_as_its_first_post`, an expected failure.
+**Test.** `test_what_was_never_shared_has_an_age_between_its_two_posts`. The proof is in `../limits.md`.

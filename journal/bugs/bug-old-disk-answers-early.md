@@ -1,4 +1,4 @@
-# K30: a robot on an old disk answers before it has caught up. Open
+# K30: a robot on an old disk answers before it has caught up
 
 **Found by** the independent check, by a model.
 
@@ -11,4 +11,7 @@ how much its robot has acknowledged, which would be proof, but a robot whose lin
 
 We looked again for a proof that comes in time. Saving its own records before they leave would make a neighbour's offer one, but every start would then have to hold its queries for the 1 to 3 s that it takes to hear an offer. That trades a true answer for none.
 
-**Test.** `tests/engines/clustered/fleet/test_coming_back.py`, an expected failure.
+**Built after all.** Every start now holds its queries until it has caught up, until nothing has come for 3 s, or for 8 s at most. The first version answered 503 instead, as an empty disk does. The
+independent check refused that, since a client takes the first 200 of any call for the end of a restart.
+
+**Test.** `tests/engines/clustered/fleet/test_coming_back.py`.

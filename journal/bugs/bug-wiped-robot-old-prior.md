@@ -25,3 +25,5 @@ The next tester showed two more things. A robot that drove on made a mark only e
 every term has a mark, which is one more short record to every robot: 4% more bytes for 40 robots of `underfold`. The last terms before a pause have none until the robot is done. And my checksum told `-0.0` from `0`, which stalled a robot on the same measurements.
 
 **Tests.** `test_other_raw_log.py` and `test_other_log.py` in `tests/engines/clustered/fleet`.
+
+**Since then.** This check was the owner's alone, and missed a life that began out of range. Holders now check too: see `../two-logs-of-one-id.md`.

@@ -5,6 +5,7 @@ from itertools import combinations
 import pytest
 
 from driftmap.exchange.routing import listing
+from driftmap.model.messages import Record
 from tests.exchange.network import Network
 
 
@@ -19,3 +20,16 @@ def test_neighbours_do_not_keep_a_dead_robot_in_reach_for_each_other(monkeypatch
     network.kill(gone)
     living = set(network.nodes)
     network.run_until(lambda: all(x.reachable == living and not x.behind for x in network.nodes.values()), 25)
+
+
+def test_an_offer_that_arrives_late_from_a_robot_that_has_gone_is_not_waited_for():
+    network, late = Network(3, all_linked=True), []
+    network.run(10)
+    send = network.links.send
+    network.links.send = lambda *given: late.append(given) if given[0] == 0 else send(*given)
+    network.publish(Record(0, 1, 0, 0, 0, bytes(50_000)))
+    network.run(0.5)
+    network.kill(0)
+    network.run(12)
+    network.deliver((0, to, datagram) for _, to, datagram, _ in late if to == 1)
+    network.run_until(lambda: network.nodes[1].in_sync and not network.nodes[1].lacking_bytes, 10)

@@ -37,7 +37,7 @@ class Neighbours:
         del self._shared.peers[robot], self.by_handle[self.terms.pop(robot).ours & 0xFFFF]
 
     def review(self, now_s: float) -> None:
-        shared, up = self._shared, []
+        shared, up, sessions = self._shared, [], len(self._shared.peers)
         # When a link that matters falls silent, the spare ones may have too.
         is_watchful = not shared.one_channel and any(p.stalled and p.in_spine for p in self.up)
         for peer in list(shared.peers.values()):
@@ -49,6 +49,7 @@ class Neighbours:
         shared.naps.note_followers(
             max((p.supply.followed for p in up), default=0) / len(shared.streams.sources)
         )
-        if up != self.up:  # What only a departed neighbour offered is not lacking.
+        # What only a departed neighbour offered is not lacking. Its offer may come after it has gone.
+        if up != self.up or len(up) < sessions:
             self.up = up
             shared.streams.recount_best([peer.theirs for peer in up])

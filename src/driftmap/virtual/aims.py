@@ -65,7 +65,7 @@ def new_drives(seed: int) -> Case:
     robots, at_s = tuple(range(count)), draw.uniform(0.35, 0.5) * duration_s
     backup_s, longest_s = draw.uniform(0.3, 0.75) * at_s, duration_s - at_s
     disk = draw.choice(_DISKS)
-    # No mark lies within a shorter drive after the image of a running disk: see `journal/limits.md`.
+    # No mark lies within a shorter drive after the image of a running disk: see the known issues.
     for_s = longest_s if disk == "running" else draw.choice([0.3, draw.uniform(2, longest_s), longest_s])
     met_s = duration_s + 1 if disk == "running" else draw.uniform(at_s + 3, duration_s + 2)
     drive = NewDrive(disk, backup_s, at_s, for_s, draw.uniform(met_s - 2, duration_s + OVERTIME_S - 3))

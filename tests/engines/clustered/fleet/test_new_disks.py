@@ -284,3 +284,23 @@ def test_it_shows_even_before_that():
     swap = Swap(backup="running")
     swap.drive_on(100)
     swap.assert_stalls()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the robot could compare the two logs")
+def test_after_such_a_copy_holders_tell_the_drives_apart_without_the_robot():
+    swap = Swap(backup="running", strangers=True)
+    swap.among_strangers()
+    swap.drive_on(900)
+    swap.table.kill(0)
+    swap.table.heal()
+    swap.assert_first_drive_stands(1, 2, 3)
+
+
+def test_what_a_second_life_replaced_stays_unused_across_a_restart():
+    table = Table({0: drive(700, 1, reach_m=0.0), 1: [], NEW_ID: []}).rest()
+    table.isolate(0)
+    table.wipe(0)
+    table.restart(0)
+    table.rest().heal()
+    disk = table.rest().hosts[1].disk
+    assert any(key.startswith(b"spared") for key in disk.notes()) and not disk.archive.replaced
