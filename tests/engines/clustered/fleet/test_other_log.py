@@ -4,15 +4,19 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.model.beliefs import UnanswerableError
-from driftmap.model.measurements import Odometry, Sighting
+from driftmap.model.measurements import Odometry, Sighting, encode_batch
+from driftmap.virtual.fleet import WALL_START_S
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import located
 
 
 def refeed(table, log):
+    """Before it has heard a peer. One that has heard refuses the post: see `test_new_disks.py`."""
     table.logs[1] = log
     table.wipe(1)
     table.restart(1)
+    feed = table.hosts[1].feed
+    feed.acknowledge(table.robot(1).post(encode_batch(feed.due(table.now_s)), WALL_START_S + table.now_s))
 
 
 def assert_refuses(table):
