@@ -4,7 +4,6 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 
 | lead | what is known |
 | --- | --- |
-| search seeds 4400022 and 13000899 miss the truth | a false survey or prior has nothing against it, [as in 5335](bugs/bug-unsighted-wrong-survey.md). The search excuses one such place in 100, and these maps are smaller |
 | search seed 4400238 takes about 3 minutes of CPU | it breaks no promise |
 | a neighbour's copies of sealed terms are sent once | by reading: they are lost if that neighbour is gone too |
 | a pin that only a robot's second life knew may be lost | by reading: if its lives have no common pin after it |
@@ -18,6 +17,5 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 | a tag on a moving vehicle is listed as a conflict, and not `disputed` | seen once |
 | pose ids that are nanosecond stamps get a sixth shift refused as too high | seen once |
 | with a gyro of 80 mrad a step and 1% misread ids, a kept misread left a tag 200 sigma off | 1 of 2 seeds; 0.4.1 keeps 4 misreads there |
-| with ranges alone and a rough gyro, `nearby` gave a mirrored tag up to 89 sigma off | 1 of 2 seeds, in 0.4.1 too |
 | odometry with a heading sigma of 1,000 had 352 good sightings rejected, and did not settle | one run |
 | in a catch-up, a local frame was not named after its smallest pose | seen once by each of two testers; 5 reruns did not repeat it |

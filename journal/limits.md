@@ -17,6 +17,9 @@ README, or one of these. The test for being here is that two worlds give a robot
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
 | a false measurement that nothing contradicts | the data are those of a mine in which it is true |
 | a run of closures that alone places a path, against one survey on that path | either the run is 30 m off, or the robot is 30 m further on and the survey is off. The claims are the same, with one mistake in each. The means follow the run, which alone makes a frame, and the conflict is listed and covered (`tests/outliers/test_short_runs.py`) |
+| a false survey of a tag that nobody has sighted, or a false prior that nothing checks | hang the tag where the survey says, or move the robot and all that it alone saw. Every log is the same to the byte, and there the anchor is true and wide error bars are inflated. The answer says so: [`protection_m`](protection-levels.md) is null |
+| two false surveys that agree, against one true prior | move the path and its tags to the surveys. The data are the same, the surveys are true and the prior is false, which is one mistake for two. `protection_m` is null for every place |
+| ranges alone from a straight or level path | the mirror image of the mine gives the same ranges. [The better fit is given](mirror-images.md), and error bars cover both |
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
 | two mines with no surveys, no grid and the same spacing of tags | a day in one has the data of a day in the other, so `--from` takes it |

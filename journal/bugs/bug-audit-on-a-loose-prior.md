@@ -1,4 +1,4 @@
-# The audit and the robot disagree on the frame of a very loose prior. Open
+# The audit and the robot disagreed on the frame of a very loose prior
 
 **Found by** a fixer, a model, from reading.
 
@@ -8,4 +8,7 @@
 
 **Tried, and undone.** A fixer did ease the audit, to demand `"mine"` only within 1 km. The check of changed judges showed that this also excused a sharp prior at a long lever.
 
-**Test.** `test_the_audit_agrees_on_the_frame_of_a_prior_with_a_sigma_of_ten_kilometres`, an expected failure.
+**The fix.** The audit contradicted the manual, by which such a prior joins nothing. It now asks for `"mine"` only if *some* place in that frame is known to 1 km. A compass places nothing, and a sharp prior at a long lever
+still places its own pose, so the earlier try's gap stays closed.
+
+**Test.** `test_the_audit_agrees_on_the_frame_of_a_prior_with_a_sigma_of_ten_kilometres`.

@@ -24,3 +24,5 @@ tag is disputed for a while. We did not trace which fix does that. On three busy
 
 In the run for the results page it broke promise 3 too: an unsettled answer was 0.5 m and 2 rad from the batch, with 0.79 of its sigma. We suspected [steering](bug-rough-gyro-in-space.md), and ran it four more times on five cores each.
 None settled, and none broke promise 3. 0.4.1 was 40 mm off, 0.4.2 45 mm, and without steering 38 and 0.05 mm. The runs that are off have a cost near 16,300 for 13,970, so we take it for a false minimum that 0.4.1 has too. That is not traced.
+
+The 0.5 m was [the audit's own false minimum](../audit-twisted-minimum.md), and is mended. The missed 30 s stays.

@@ -1,4 +1,4 @@
-# Ranges to one wall of tags shape nothing. Open
+# Ranges to one wall of tags shaped nothing
 
 **Found by** the fixer of [ranges that joined no frame](bug-ranges-join-no-frame.md), a model.
 
@@ -17,4 +17,6 @@ So no rule that goes by the fit can pass the test as it stands.
 
 **Not built.** A robot could take the better side and cover the other in its error bars. The audit would then have to solve both, and accept either.
 
-**Test.** `test_ranges_to_one_wall_of_tags_shape_the_map_as_in_the_batch`, an expected failure.
+**Fixed** since: robot and audit [both solve from either side](../mirror-images.md), and keep the lower.
+
+**Test.** `test_ranges_to_one_wall_of_tags_shape_the_map_as_in_the_batch`.

@@ -7,4 +7,6 @@ survey is true: the map must have the tag, near the batch solution, with error b
 
 Leaving out or widening every tag that is surveyed and not yet sighted would pass this seed by failing each mine with true surveys. Once sightings contradict the survey, it is rejected.
 
-**Test.** The frozen schedule `5335` stays an expected failure. Seed 4400022 is the same case: no piece, sum or sighting names its tag 3.
+**Closed** as [a limit](../limits.md). A planner's [`protection_m`](../protection-levels.md) is null for that tag. Seed 4400022 is the same case: no piece, sum or sighting names its tag 3.
+
+**Test.** `test_each_tag_that_it_misplaces_is_said_to_have_no_bound`.

@@ -1,0 +1,69 @@
+# Saying what nothing checks
+
+**The problem.** A false prior or survey that nothing contradicts is believed, and the error bars then miss by hundreds of sigmas. No engine can do better ([limits](limits.md)), but nothing told a planner
+which answers rest on such a measurement. The audit could not tell either, so it excused one place in a hundred, and counted anchors. Small maps failed that for no fault of the robots:
+
+| schedule | what is believed | miss |
+| --- | --- | --- |
+| 5335 | a survey of a tag that nobody has sighted | 462 sigma |
+| 8400292 | the same, on a wiped robot that had heard four surveys and no sighting. Today's engine gets the sightings across in that contact | 4.4 m, 834 sigma |
+| 8400104 | a prior, for 3 of the map's 10 tags | 2.3 to 2.8 m |
+| 8400427 | a prior, for 2 of 13 | 4.2 and 4.5 m |
+
+**The choice** is the surveyors' minimal detectable bias, carried to the answer as aviation's protection levels are. Along an axis with redundancy r, a fault of √(gate / r) sigmas just passes.
+`protection_m` is the longest move that such a fault in any one prior, survey or doubtful step makes. No mean or covariance changes. Every miss in the table has a null level.
+
+In a study of 575 small graphs with one false survey, 247 tags missed by over 5 sigma. 246 were within the level plus 3 sigma, 203 of them unbounded, and one was at its edge. In clean mines of 8 robots, 16% of
+places were unbounded in `demo` and 86% in `shift`, but at most 1% of the distances to the next tag. So the level belongs on planners' answers, and widening the map's ellipses by it would make them useless.
+
+## When is an axis unchecked?
+
+r is 1 − P, so it is only as good as P's last digits. Under a lone prior the true answer is null for a place and 0 for a clearance, and both are a division by rounding noise.
+
+| option | outcome |
+| --- | --- |
+| a floor of 10⁻⁹ on r, and null beyond 100 m (the study) | by arithmetic: a lone prior with a sigma of 1 µm gets 0.17 m, though nothing checks it |
+| null where r is under 10⁻⁶ | by arithmetic: a 1 mm survey that 1 m of drift checks would be null, and so would the clearances near it |
+| r from the energy of the other measurements, which loses no digits | a solve for each weak anchor, and the audit would have to keep its problem. Not built |
+| **null where a fault of 1 km or 1 rad would pass, and would move the position by 10 cm** | rounding in that χ² doesn't depend on the anchor's sigma. Robot and audit agree for sigmas from 1 µm to 50 m |
+
+## How near robot and audit are
+
+The robot's figure has a margin of 1.2, the middle of 1 to 1.5. Over 5,400 levels in 11 scenarios, the two never differed on a null, and levels over 1 mm were 1.145 to 1.23 times the audit's.
+
+**A wrong guess** was that 1 mm would do as the audit's slack for small levels. The fault search found four schedules beyond that. Messages are rounded by up to 2.5% in sigma, so under a fault of six sigmas a tag
+moves otherwise by a part of its *own* sigma, even if the batch doesn't move it at all. A robot with an old disk also places its poses by less than its evidence holds. The excess was 0.012, 0.014, 0.11 and 0.19 of
+that sigma, and at most 6.4 mm. The slack became a tenth of a sigma, and then a quarter. Adding a sigma to the figure itself would have hidden this, but a clearance that no anchor can move would no longer read 0.
+
+The audit can't know which steps an owner doubts, so the evidence lists them as `doubtful`. That list excuses nothing.
+
+## What it costs
+
+Nothing is computed until a planner asks. `python -m benchmarks.protection` has 7,500 tags and 900 anchors: a belief takes 115 ms, its first level 4.6 ms, and then 1, 24 and 200 tags take 2.2, 11 and 80 ms.
+On a robot's disk from minute 15 of `underfold` (7,387 tags, 522 anchors in use), with the belief at hand:
+
+| query | without, ms | with, ms |
+| --- | --- | --- |
+| `relative` | 1.0 | 1.6 |
+| `nearby`, 19 tags | 2.7 | 6.5 |
+| `nearby`, 269 tags | 21 | 65 |
+| `joint`, 200 tags | 35 | 67 |
+
+## What the audit excuses
+
+| | before | now |
+| --- | --- | --- |
+| a miss, with a false anchor in use | one place in a hundred, anywhere and by any amount; and the search skipped its planners' views | each place by the level of the anchors that the truth calls false |
+| a true anchor that is rejected | if the true ones were no majority among those that measurements connect | if it lies within such a level, and the true ones so lost are no more than the false |
+| wide error bars | if as many were rejected there as used | the same, or if a rejected one costs under 16 in χ² more than one that is used |
+
+Going by the level of *all* anchors was not chosen: it is null for most of a clean mine, and would excuse any miss there. The level alone can't replace the count for wide error bars, since two against two is a tie
+that no single fault explains. The tie by χ² was added because the robots cover near ties. In 300 drives with one false survey among one to five, the audit called 9 inflated without it, and none with it.
+
+**Left as it was.** A false sighting, step or closure in use still excuses one place in a hundred, as does anything false in a streamed audit. Where a drive has only two surveys and they disagree, the robot rejects both,
+and an audit with a truth blames it for the true one (26 of those 300).
+
+## One group, one map
+
+Each answer was held only to the batch over its own evidence. So two robots that rejected different measurements passed, with maps 0.64 m apart. Members that include the same measurements must now reject the same.
+That needs no distances, which a streamed audit doesn't have at hand: equal evidence and 1 cm each leave them 2 cm apart at most.
