@@ -1,6 +1,6 @@
 # Leads that have no test
 
-Testers and fixers, all models, saw these once, or could not repeat them, or found them by reading. Bugs that repeat are in the README.
+Testers and fixers, all models, saw these once, or could not repeat them, or found them by reading. Bugs that repeat are among the known issues.
 
 | lead | what is known |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Limits that no design could lift
 
-The manual had grown a list of exceptions to its promises, one for each failure (K68). A model that read it against the brief found that. Each is now fixed, or an open bug in the
-README, or one of these. The test for being here is that two worlds give a robot the same inputs and need different answers, or that the bytes don't fit.
+The manual had grown a list of exceptions to its promises, one for each failure (K68). A model that read it against the brief found that. Each is now fixed, or an open bug among the
+known issues, or one of these. The test for being here is that two worlds give a robot the same inputs and need different answers, or that the bytes don't fit.
 
 | limit | why it stays |
 | --- | --- |
