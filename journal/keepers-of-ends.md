@@ -15,6 +15,9 @@ was up to 16 mm and 5.5 mrad off with rough sensors, and said "settled". Being o
 Each life numbers its copies, and notes the last number. So a keeper that hears of a new life returns just what those notes lack: nothing after a plain restart, the last seconds after a power loss, and all after a wipe.
 The ends in folders of earlier releases are copied at the first start.
 
+An end that has come back has forgotten which version it had told. The two robots' digests then differed until one of them next started, and the restatements moved a pose by 0.15 mm at that restart (seed 9103080).
+So a robot compares digests again as soon as its ends are back. At first it did so after any restatement that it had no end for, which never ended where an end could not be made again.
+
 **Cost,** for 24 robots of `underfold` and 150 s: 31 B of letters for each closure, which is 10 B a robot-second and 1.2% of all bytes on the radio. CPU is within the noise between two runs.
 
 **Limits.** If the peer and the keeper are both absent, no work can find the force (see `limits.md`). The robot then counts its own such closures in `closures_without_force`.

@@ -38,6 +38,9 @@ class Waiting(Generic[T]):
         self._by_pose.setdefault(pose, {})[key] = item
         self._touched.add(pose)
 
+    def __bool__(self) -> bool:
+        return bool(self._by_pose)
+
     def holds(self, pose: int) -> bool:
         return pose in self._by_pose
 
