@@ -89,9 +89,19 @@ case 1115 0.97 of the batch's sigma. Using outdated conditionals instead put a t
   And such a force won over the record that its owner had issued in its place, so a restart moved a pose by 0.6 mm.
 - **Copies of the time away.** A robot that came back sent a copy of every term that it had made alone. After 400 s apart, 9,289
   bytes came back to it, against 5,442 after 100 s, which breaks the promise that catching up follows the map. It now sends two at
-  once, and one more with each new term: 7,709 against 5,240.
+  once, and one more with each new term: 7,709 against 5,240. That was too near the test's limit, and the next change of timing broke it,
+  since its peers also sent it their newest copies. A link's first 5 s now carry none: 5,191 against 4,029.
 - **Copies kept a custodian busy.** A robot that is short of CPU says so for any letter that waits, and an owner then never
   flooded a term whose own letters were lost. A copy is no longer repeated to a robot that says it is busy.
+- **Relics, oldest first.** Two lives' relics have no order, and a short one kept out a longer (case 301 again). Where that loses path, the
+  furthest are now tried first.
+- **A joint's far needs.** A short log's owner issued its early path raw, which cost a later joint that it could not issue again (case 126).
+  A joint whose own two pieces are summed may now lean on raw path further off.
+- **The rule for conditionals was too eager.** Another life's conditional across a lone raw step voided the true one beyond it (seed 9101619).
+  Only raw pieces had counted as gaps in summed path. Doubtful and rejected steps now do too.
+- **A stale choice.** The owner kept its choice of telling until its own evidence changed. But another robot's term makes a sum a shared
+  one, which can't give way. So what it sent depended on when it was asked.
+- **A closure with no need.** One that was agreed on summed path, and sent after that path had become raw, named no need of it: 3 mrad.
 
 ## Measured
 
@@ -115,5 +125,9 @@ No receipt is flooded without an overlap. We did not run 400 robots, or real pro
 | the same seven, with receipts and the first four rules for owners | 7 | 2 |
 | the same code, seeds 150 to 299 | 150 | 10, of which 9 for want of a pin |
 | with the rest, and pins that borrow a conditional: long logs, no sealing, both, and 3D | 240 | 3 |
+| with all that is on this page but the last two points above, fresh seeds 2000 to 2299 | 300 | 3 |
+
+None of the last three lost evidence. One was the stale choice, and one the closure with no need, which is still 1.04 mrad off beside
+another closure. The third is a true step that is listed as a conflict, with no lost disk at all. Those two are expected failures.
 
 **Tests.** `tests/engines/clustered/fleet/test_receipts.py`, `test_two_tellings.py` and `test_forgotten_lives.py`.

@@ -25,3 +25,18 @@ def test_a_force_on_summed_path_gives_way_once_that_path_is_raw(monkeypatch):
 @pytest.mark.long
 def test_no_answer_has_a_pose_that_is_not_in_its_evidence():
     require_no_violation(CASES[8400552])
+
+
+def test_a_query_does_not_change_which_telling_an_owner_follows():
+    require_no_violation(CASES[2142])
+
+
+# They are not strict, since any change in timing can turn a schedule into another.
+@pytest.mark.xfail(raises=AssertionError, reason="a true step is a conflict, which widens the poses' bars")
+def test_error_bars_are_not_inflated_by_a_step_that_is_true():
+    require_no_violation(CASES[2112])
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a pose beside a closure's term is 1.04 mrad off")
+def test_poses_are_right_where_closures_that_are_terms_lie_among_promoted_ones():
+    require_no_violation(CASES[2254])

@@ -242,3 +242,10 @@ def test_of_two_lives_terms_that_overlap_the_owner_counts_only_the_one_that_is_b
     terms = [share_by(1, 0, 99).account, share_by(1, 50, 199).account]
     none = np.empty((0, 2), dtype=np.int64)
     assert OneRobots([], none, terms, none).summed.tolist() == [[50, 199]]
+
+
+def test_a_closures_term_needs_its_owners_path_even_if_no_sum_has_that_any_more():
+    robot, force = Robot(0, 0), Gaussian(np.arange(4), TAGS[:4], None, np.ones(8))
+    term = tunnel.term(50, 50, force, needs=[(0, 49), (1, 7)])
+    robot.delivery.add_closures([(49, term)], Company((0, 1), {0: 0}, {}, True), backlog=-1)
+    assert robot.delivery.pending[50].term.share.account.needs.tolist() == [[0, 49, 49], [1, 7, 7]]

@@ -155,11 +155,12 @@ class Shared:
 
     def _own_choice(self) -> list[Account]:
         """The robot's own terms that a belief takes beside the sums, if its log is short."""
-        robot, holdings, raw, pending = self._robot, self._holdings, self._raw, self._delivery.pending
+        robot, holdings, raw = self._robot, self._holdings, self._raw
         if max(holdings.last_own, self._delivery.last_pending, self._relics.last_own) <= holdings.logged:
             return []
-        own = holdings.ranges(robot).tobytes(), raw.digest(robot), {*raw.terms.get(robot, ())}, [*pending]
-        if self._chosen[0] != (held := (*own, holdings.setbacks, self._relics.version, holdings.logged)):
+        if self._chosen[0] != (
+            held := (holdings.version, raw.version, self._relics.version, holdings.logged)
+        ):
             items = [item for items in raw.by_owner[robot].values() for item in items]
             relics = [item for item in self._relics.items() if item.owner == robot]
             pins = {(robot, pose) for pose in raw.pins[robot]}
