@@ -37,7 +37,9 @@ That is one draw, raw and summed alike, and the least sigma ratio was 1.049 in a
 **Two chains on the same path need no bound.** In space, one of about 250 further schedules had two lives' pins alternate along one summed piece, too strongly held to be rough. Given the tags a path is a Markov chain, so
 of two pins that are given the same one, the later is restated as given the earlier. That keeps each pin's own marginal, and eleven sharp closures then end within 1 mm of the batch.
 
-**Cost.** Nothing is sent or stored. The second choice and the bound are worked out only while a named pose is absent and an unused record could supply it.
+**Afterwards** 299 of those 300 schedules passed, with the other changes of that time. The last has a false conflict on a robot with no fault, and no pin in it.
+
+**Cost.** Nothing is sent or stored. In a profile of 24 robots of `underfold`, this and the two changes for [raw records](needless-records.md) took about 1% of the CPU. The second choice and the bound are worked out only while a named pose is absent and an unused record could supply it.
 
 **A piece whose end the log has lost** is the other half of the same cause. Its owner could not cut it at a new pin, so a closure stalled every robot. With A the log's part, the rest is max (F − A) over the first pose.
 For odometry alone that is well conditioned, even where one step of 199 is lost: bent by two sigmas, the pieces are within 0.2 mm and 0.5% of the batch. The rest keeps the checksum of the whole, so other measurements under

@@ -2,16 +2,19 @@
 
 import pytest
 
+from driftmap.engines.clustered.path import cuts
 from tests.virtual.test_search import cases_in, require_no_violation
 
 # They are not strict, since any change in timing can turn a schedule into another.
 OPEN = {
-    15200035: "a closure names a pose near the end of an old disk that is not fed again",
+    15200035: "a closure names a pose in raw path with tags, whose end an old disk has lost",
 }
 
 
 @pytest.mark.parametrize("case", cases_in("late_cases.json"), ids=lambda case: str(case.world.seed))
-def test_no_promise_is_broken_beside_a_disk_that_is_not_fed_again(case, request):
+def test_no_promise_is_broken_beside_a_disk_that_is_not_fed_again(case, request, monkeypatch):
     if case.world.seed in OPEN:
+        # The pose is inside the piece only with the cuts that the case was found with.
+        monkeypatch.setattr(cuts, "before_arrivals", lambda chain: len(chain.steps))
         request.applymarker(pytest.mark.xfail(reason=OPEN[case.world.seed], raises=AssertionError))
     require_no_violation(case)
