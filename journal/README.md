@@ -1,0 +1,134 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. Figures are of the commit at which they were
+taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what was seen once, and [`bugs/`](bugs) the story of each bug. Three more were
+[looked at](looked-at.md), and changed nothing.
+
+## Sums, pieces and custody
+
+- [Why textbook belief propagation is only the baseline](textbook-gbp.md)
+- [Sums by place](sums.md)
+- [Which path is summed](summed-or-raw.md)
+- [What a robot publishes about its path](pieces.md)
+- [Where a new piece is linearised](piece-shape.md)
+- [Making a piece smaller](piece-bytes.md)
+- [The bytes of sums, and rounding that can be proved](sum-bytes.md)
+- [Raw pieces that stay right without their owner](raw-pieces.md)
+- [Summing once in a floppy map](floppy-maps.md)
+- [A tag that a piece barely sees](barely-seen-tags.md)
+- [Raw records that were made for nothing](needless-records.md)
+- [Custody of a sum](custody.md)
+- [What each robot must still say after the stop](the-last-increment.md)
+- [A path that costs the same at hour 8](own-path.md)
+- [Own poses from a belief that has none of them](own-poses.md)
+- [Error bars that allow for curvature](curvature.md)
+- [Curvature in joint covariances](relative-covariances.md)
+
+## Closures
+
+- [Closures: pull, promote, and what lies between](closures.md)
+- [Closures as two small letters](closure-letters.md)
+- [Closures again: ends that follow pins, on pages](closure-ends.md)
+- [One rule for promotion, and why a closure's term still has no Λ](promotion.md)
+- [A closure's term needs the peer's path](separator-sums.md)
+- [A keeper for each closure's end](keepers-of-ends.md)
+- [A peer's poses follow those that a pin drags](dragged-closures.md)
+
+## Lost disks, clocks and upgrades
+
+- [The robot's log](robot-log.md)
+- [Restarts, and what a belief may depend on](restarts.md)
+- [Taking a term out of a sum](receipts.md)
+- [A pin that only the shorter telling has](rough-pins.md)
+- [A joint that would fold a path onto a twin tag](twin-in-a-chain.md)
+- [Two logs under one id](two-logs-of-one-id.md)
+- [Clocks that step](clock-steps.md)
+- [Opening a folder of 0.2.0](upgrade.md)
+
+## False measurements
+
+- [Judging closures: growth with exact tests, against GNC](outlier-judging.md)
+- [One cost decides between rival explanations](one-cost.md)
+- [A verdict has no history](verdicts-without-history.md)
+- [Verdicts that rest on a few sightings](weak-witnesses.md)
+- [When a prior, a tag or a sigma is what's wrong](false-anchors.md)
+- [Saying what nothing checks](protection-levels.md)
+- [One tag in two places](two-places.md)
+- [A tag that moves a little: three tests must agree on what they can see](small-moves.md)
+- [A noisy robot leaves its own sightings out, and issues its steps apart from them](noisy-robots.md)
+- [Ranges alone, and their mirror images](mirror-images.md)
+- [A file's landmark edges are trusted](trusted-sightings.md)
+- [Trust ends at 100 sigma](limits-of-trust.md)
+
+## The solver
+
+- [The solver under the shared graph](sparse-solver.md)
+- [One sparse form for sums and factors](block-solver.md)
+- [A solve that neither full nor damped steps finish](folded-paths.md)
+- [The fixed cost of a belief](belief-cost.md)
+- [A belief in fewer passes](fronts.md)
+- [A snapshot from nothing](snapshot-cost.md)
+
+## The radio
+
+- [Flooding: pull or push](exchange-flooding.md)
+- [Sessions, pacing and letters](exchange-links.md)
+- [Trees, tables and naps](exchange-trees.md)
+- [Sums as replicated logs](exchange-sums.md)
+- [The archive in blocks](exchange-archive.md)
+- [A leaner exchange, and catching up](exchange-lean.md)
+- [What goes first on a full link](exchange-express.md)
+- [Ticks and following: the radio's CPU](exchange-ticks.md)
+- [One channel for all in range](exchange-shared-channel.md)
+
+## Processes and their costs
+
+- [How a fleet's processes are arranged](fleet-processes.md)
+- [Coordinating many machines](many-machines.md)
+- [HTTP on aiohttp alone, and what callers may hold](callers.md)
+- [What a robot costs before its engine does anything](robot-cpu.md)
+- [Where a robot's memory goes](robot-memory.md)
+- [Sharing a full machine between engines and everything else](overload.md)
+- [One clock for a fast shift](shift-clock.md)
+- [Compiling for the first run](first-run.md)
+- [Where the settle time goes](settling.md)
+- [Where the settle time goes with sums](settling-at-400.md)
+- [Running at full size](full-size.md)
+- [What grows with the shift](long-shift.md)
+- [Against iSAM2](isam2.md)
+
+## Inputs, exports and the page
+
+- [Routes are drawn backwards from the end of the shift](mine-routes.md)
+- [A robot's stream is a function of a counter](mine-streams.md)
+- [A drawn mine's tags hang by chainage, and a fleet keeps the ones that it has](drawn-mines.md)
+- [Readers return edges, and one place gives them to robots](readers.md)
+- [What a reader trusts, where the file doesn't say](trust-in-files.md)
+- [What 24 public sets found that the simulated mine had not](real-data.md)
+- [Reading ROS bags](bags.md)
+- [Reading files that people really have, and giving the map back in their terms](files-and-exports.md)
+- [The live page: watching a fleet without disturbing it](live-page.md)
+- [What the page calls old, and whom it calls behind](page-ages.md)
+- [What the tools told an operator wrongly](operator-answers.md)
+
+## Checking
+
+- [The audit's batch solve](audit-batch.md)
+- [An audit of 25 million measurements](audit-scale.md)
+- [An audit that no one machine holds](audit-many-machines.md)
+- [On MRCLAM it was the audit that was in a false minimum](audit-twisted-minimum.md)
+- [Making the audit strict](strict-audit.md)
+- [An honest interval for coverage](coverage-intervals.md)
+- [Measuring the settle time from outside](watching.md)
+- [The fault search](fault-search.md)
+- [The independent check](independent-check.md)
+
+## Designs that have been replaced
+
+- [The engine of release 0.2](release-0.2-design.md)
+- [The figures of release 0.2](release-0.2-figures.md)
+- [Folding: a graph the size of the map](folding.md)
+- [Folding records from their bytes](intake.md)
+- [Catching up: summaries that stand in for records](catching-up.md)
+- [Which records a review builds again](review-cost.md)
+- [Warm rulings that agree with cold ones](warm-rulings.md)
