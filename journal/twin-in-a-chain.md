@@ -16,5 +16,9 @@ shares a whole piece's tags with each side. The claims still add up to the same 
 id at two places and disputes it. All 2,521 measurements of the test are used.
 
 **Left.** If the two pieces beside one joint hold the twins themselves, the joint is still left out, and a living owner issues it raw.
+That is three of six pairs of twins that we tried, which are expected failures. A second name for the twin would mend them.
+
+**What failed.** At first the borrowed pieces were only tested against each other in pairs. Three pieces that share one tag each pass that, and
+one path was folded by 31 m. Their sum with the joint is now tested against each.
 
 **Test.** `test_a_dead_robots_term_is_used_though_it_would_fold_its_path_onto_a_twin_tag`.

@@ -1,5 +1,7 @@
 """A term that an earlier life addressed is flooded as its piece and its joint, like any other."""
 
+import pytest
+
 from driftmap.engines.clustered.sums.delivery import PARTS_NOTE
 from driftmap.engines.clustered.wire.terms import CHANNEL
 from tests.engines.clustered import drives
@@ -43,18 +45,35 @@ def test_it_does_so_too_if_the_term_was_under_way_during_an_upgrade(monkeypatch)
     assert lost(before, table.snapshot(1)) == {}
 
 
-def test_a_dead_robots_term_is_used_though_it_would_fold_its_path_onto_a_twin_tag(monkeypatch):
+def dead_past_twins(twins, monkeypatch):
     """Release 0.3 also summed pieces that share only one tag, and its joints were shorter."""
     monkeypatch.setattr("driftmap.engines.clustered.path.stretches.JOINT_FADED", 1e-3, raising=False)
     monkeypatch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: False)
-    table = Table({0: past_twins(300, 0, 5, 13), 1: []}).rest()
+    table = Table({0: past_twins(300, 0, *twins), 1: []}).rest()
     table.loses = lambda letter: letter.channel == CHANNEL
-    table.give(1, past_twins(1000, 1, 5, 13))
+    table.give(1, past_twins(1000, 1, *twins))
     mapper = table.engine(0)._mapper
     while mapper.shared(1) < len(table.logs[1]):
         table.run_for(0.02)
     table.kill(1)
     table.run_for(10.0)
-    assert table.rest().included(0)[1] == [[0, len(table.logs[1]) - 1]]
-    assert table.snapshot(0).landmarks.disputed.tolist() == [5]
+    return table.rest()
+
+
+BESIDE_A_JOINT = [(5, 10), (8, 13), (9, 14)]
+BOTH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the joint's own pieces hold both twins")
+
+
+@pytest.mark.parametrize(
+    "twins", [(5, 13), (7, 11), (6, 9), *(pytest.param(x, marks=BOTH) for x in BESIDE_A_JOINT)], ids=str
+)
+def test_a_dead_robots_term_is_used_though_it_would_fold_its_path_onto_a_twin_tag(twins, monkeypatch):
+    table = dead_past_twins(twins, monkeypatch)
+    assert table.included(0)[1] == [[0, len(table.logs[1]) - 1]]
+    assert table.snapshot(0).landmarks.disputed.tolist() == [twins[0]]
     table.assert_right()
+
+
+@pytest.mark.parametrize("twins", BESIDE_A_JOINT, ids=str)
+def test_the_map_is_not_folded_where_the_pieces_beside_a_joint_hold_both_twins(twins, monkeypatch):
+    dead_past_twins(twins, monkeypatch).assert_right()
