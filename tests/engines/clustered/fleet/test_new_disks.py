@@ -5,12 +5,14 @@ Robot 1 holds its first drive. Robots 2 and 3 are strangers, and robot 7 is kept
 
 import numpy as np
 import pytest
+from msgspec import Raw
+from msgspec.json import encode
 from msgspec.structs import replace
 
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Odometry, PosePrior, Start, Survey
 from driftmap.model.source import FaultEvent
-from driftmap.robot.log import Log
+from driftmap.robot.log import Batch, Log
 from tests.engines.clustered.drives import tag_at
 from tests.engines.clustered.fleet.table import Logs, Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure, located
@@ -279,10 +281,66 @@ def test_after_a_copy_of_a_running_disk_a_new_drive_shows_within_a_term(is_alone
     swap.assert_new_id_keeps_both_drives()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mark lies within so short a drive")
-def test_it_shows_even_before_that():
+@pytest.mark.parametrize("is_alone", [False, True], ids=["in range", "out of range"])
+@pytest.mark.parametrize("has_prior", [True, False], ids=["prior", "start"])
+def test_it_shows_even_before_that(is_alone, has_prior):
+    swap, (prior, *log) = Swap(backup="running"), drive(100, 5, 30.0)
+    if is_alone:
+        swap.table.isolate(0)
+    swap.drive_on(0, [prior if has_prior else Start(seq=0, t=0.0, pose=0), *log])
+    assert is_alone or swap.table.status(0).acknowledged == swap.kept - 1
+    swap.table.heal()
+    swap.assert_first_drive_stands(1)
+    swap.assert_stalls()
+    swap.assert_new_id_keeps_both_drives()
+
+
+def test_a_copy_whose_new_drive_was_refused_whole_counts_nothing_under_both_ids():
     swap = Swap(backup="running")
-    swap.drive_on(100)
+    table = swap.table
+    swap.new = later(drive(900, 5, 30.0), 0.0, 1000)
+    table.logs[0] = renumbered([*swap.first[: swap.kept], *(replace(m, t=table.now_s + 5) for m in swap.new)])
+    table.hosts[0].feed.rewind(swap.kept - 1)
+    table.restart(0)
+    table.run_for(10.0)
+    swap.assert_stalls()
+    assert table.rename(0, NEW_ID).first == swap.kept
+
+
+def test_a_drive_that_shows_by_its_prior_alone_is_cast_out_whichever_life_shared_it():
+    swap = Swap(backup="running")
+    swap.table.isolate(0)
+    swap.drive_on(200)
+    swap.table.reboot(0)
+    swap.table.heal()
+    swap.assert_first_drive_stands(1)
+    swap.assert_new_id_keeps_both_drives()
+
+
+def test_a_new_drive_with_no_tag_in_view_is_not_taken_for_the_path_that_was_summed():
+    swap = Swap(backup="running")
+    table = swap.table
+    table.logs[0] = swap.first[: swap.kept]
+    table.hosts[0].feed.rewind(swap.kept - 1)
+    table.restart(0)
+    table.run_for(10.0)
+    blind = later(drive(100, 5, 30.0, reach_m=0.0), table.now_s, 1000)
+    back = table.robot(0).back  # A query can come between a post and the step that checks it.
+    log = renumbered([*table.logs[0], *blind])[swap.kept :]
+    Log(table.hosts[0].disk).store(swap.kept, [Raw(encode(m)) for m in log], 0.0)
+    back.measure(Batch(log, 0.0))
+    assert len(back.engine.landmarks().ids) == len(swap.before.landmarks.ids)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mark lies within so short a drive")
+def test_so_does_one_that_goes_on_from_the_last_pose_of_the_copy():
+    swap = Swap(backup="running")
+    table, last = swap.table, max(m.to for m in swap.first[: swap.kept] if isinstance(m, Odometry))
+    onward = later(drive(100, 5, 30.0)[1:], table.now_s + 4.0, last)
+    table.logs[0] = renumbered([*swap.first[: swap.kept], *onward])
+    table.hosts[0].feed.rewind(swap.kept - 1)
+    table.restart(0)
+    table.run_for(15.0)
     swap.assert_stalls()
 
 

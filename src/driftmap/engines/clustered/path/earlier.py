@@ -1,18 +1,31 @@
-"""Tells whether the log has the measurements from which earlier lives made the robot's raw records.
+"""Tells whether the log has the measurements from which earlier lives made the robot's evidence.
 
 A robot that has lost its disk may be given others under the same seqs. Its peers' closures would then name
 poses of the wrong path, so replacing the records is no cure.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from driftmap.engines.clustered.contract import Draft
-from driftmap.engines.clustered.path.issued import RawPiece
+from driftmap.engines.clustered.path.issued import NO_RANGES, RawPiece, joined
 from driftmap.engines.clustered.path.raw import checksum
-from driftmap.engines.clustered.path.store import ReadLog, Store
+from driftmap.engines.clustered.path.store import ReadLog, Store, read_ranges
 from driftmap.engines.clustered.wire import pieces, singles
 from driftmap.engines.clustered.wire.singles import Form, Single
-from driftmap.model.ranges import ranges_of, without
+from driftmap.model.arrays import Ints
+from driftmap.model.measurements import Measurement, PosePrior, Start
+from driftmap.model.ranges import ranges_of, within, without
+
+
+def first_misplaced(some: Iterable[Measurement], summed: Ints) -> int | None:
+    """The seq of the first start or prior in those ranges. No sum has either, so it has another log's.
+
+    That shows a new drive at its first measurement, where the next mark may be a term away, or far more.
+    """
+    seqs = np.array([m.seq for m in some if isinstance(m, Start | PosePrior)], dtype=np.int64)
+    return min(seqs[within(summed, seqs)].tolist(), default=None)
 
 
 class EarlierRecords:
@@ -20,6 +33,8 @@ class EarlierRecords:
         self._store, self._read_log = store, read_log
         self._pieces: list[RawPiece] = []
         self._singles: list[tuple[Draft, Single]] = []
+        self._placed = NO_RANGES  # Seqs off the path that a sum may well have: copies of surveys.
+        self._looked_at: tuple[Ints, Ints, int | None] = NO_RANGES, NO_RANGES, None
 
     def add_piece(self, piece: RawPiece) -> None:
         self._pieces.append(piece)
@@ -42,6 +57,15 @@ class EarlierRecords:
             self._singles = [pair for pair in self._singles if pair[1].seq > last_seq]
             self._pieces = [piece for piece in self._pieces if piece.ranges[-1, 1] > last_seq]
         return min(wrong, default=None)
+
+    def misplaced(self, off_path: Ints, summed: Ints) -> int | None:
+        """See `first_misplaced`. Each of those ranges is one object until it changes."""
+        if self._looked_at[0] is not off_path or self._looked_at[1] is not summed:
+            due = without(without(off_path, without(off_path, summed)), self._placed)
+            if (seq := first_misplaced(read_ranges(self._read_log, due), summed)) is None:
+                self._placed = joined(self._placed, due)
+            self._looked_at = off_path, summed, seq
+        return self._looked_at[2]
 
     def _has_single(self, said: Single) -> bool:
         group, measured = self._store.group, self._read_log(said.seq, said.seq)
