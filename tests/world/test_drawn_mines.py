@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from driftmap.formats import open_source
+from driftmap.model.errors import InputError
 from driftmap.model.measurements import Sighting
 from tests.world.test_centre_lines import drawn
 
@@ -134,3 +135,10 @@ def test_a_malformed_json_scenario_is_refused_by_its_line(tmp_path):
     )
     with pytest.raises(ValueError, match="line 3"):
         open_source(path)
+
+
+@pytest.mark.parametrize("name", ["mine.dxf", "MINE.DXF.gz"])
+def test_a_dxf_is_told_how_to_become_geojson(tmp_path, name):
+    (tmp_path / name).write_bytes(b"  0\nSECTION\n  2\nENTITIES\n  1\nH\xf6he\n")
+    with pytest.raises(InputError, match="ogr2ogr"):
+        open_source("demo", overrides={"mine.centre_lines": str(tmp_path / name)})

@@ -106,6 +106,8 @@ def _read(path: Path, dimension: int, join_crossings: bool, plain: bool) -> Draw
 
 def _lines_of(path: Path, dimension: int, plain: bool) -> tuple[list[Tunnel], Grid | None, list[str]]:
     """In metres."""
+    if path.name.lower().endswith((".dxf", ".dxf.gz")):
+        raise InputError(f"a DXF must first become GeoJSON, as with GDAL: ogr2ogr mine.geojson {path.name}")
     with (gzip.open if path.suffix.lower() == ".gz" else open)(path, "rt", encoding="utf-8-sig") as file:
         text = file.read()
     try:
