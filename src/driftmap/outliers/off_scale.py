@@ -16,7 +16,9 @@ from driftmap.outliers.structure.ends import Ends
 
 LEAST_ERROR = 0.04  # Of three quarters of a robot's spans, as a logarithm. A summed layout is good to 1%.
 FEWEST_SPANS, ENOUGH_SPANS = 3, 8  # Fewer than enough must err by more, in proportion.
-ROUGH = 0.1  # Of its range. A sighting with such a sigma, as one with no bearing, shows no span.
+# Of a range, or of a span. A sighting with such a sigma, as one with no bearing, shows no span. Nor do two
+# tags that hang so close together, since noise only ever lengthens what is short.
+ROUGH = 0.1
 STEADY = 3  # Poses from which two lone sightings must come together. Misread ids seldom pair up twice.
 
 
@@ -52,6 +54,11 @@ def off_scale(given: Ends, source: Ints, misfits: Callable[[int, int], bool]) ->
     keys, lengths = _medians(labels, lengths)
     is_steady = np.bincount(keys.searchsorted(labels), np.where(is_lone[rows], 1, STEADY)) >= STEADY
     (pair, owner), lengths = np.divmod(keys[is_steady], width), lengths[is_steady]
+    shortest = np.full(len(a), np.inf)
+    np.minimum.at(shortest, pair, lengths)
+    sigmas_m = _medians(labels, given.sigma_m[ends[np.stack([rows, other.data - 1])]].max(axis=0))[1]
+    is_sharp = sigmas_m[is_steady] < ROUGH * np.exp(shortest[pair])
+    pair, owner, lengths = pair[is_sharp], owner[is_sharp], lengths[is_sharp]
 
     pairs, typical = _medians(pair, lengths)
     sizes = np.bincount(pair)[pair]

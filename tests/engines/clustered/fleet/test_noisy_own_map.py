@@ -10,7 +10,7 @@ from driftmap.model.measurements import Odometry, Sighting
 from driftmap.virtual import VirtualFleet
 from driftmap.virtual.twin import Watching
 from tests.engines.clustered.drives import drive
-from tests.engines.clustered.fleet.table import Logs, Table
+from tests.engines.clustered.fleet.table import Logs, Table, renumbered
 from tests.engines.clustered.fleet.test_noisy_robots import understating
 from tests.engines.clustered.owner import with_prior
 
@@ -85,3 +85,24 @@ def test_a_query_does_not_change_what_a_noisy_robot_sends():
         fleet.run_for(1.0)
         fleet.snapshot(2)
     assert fleet.status(2).noisy_robots.keys() == {2}
+
+
+def past_boards(dim, robot, sigma_m, apart_m):
+    """It passes three boards of four tags, and states its noise honestly."""
+    rng, ahead = np.random.default_rng(robot), np.eye(dim)[0]
+    tags = [ahead * (4 + 10 * (n // 4) + apart_m * (n % 4)) + 2 * np.eye(dim)[1] for n in range(12)]
+    log = []
+    for m in sound(dim, robot):
+        log += [m] * (not isinstance(m, Sighting))
+        for tag, point in enumerate(tags) if isinstance(m, Odometry) and m.to % 10 == 0 else ():
+            if np.linalg.norm(seen := point - 0.1 * m.to * ahead) < 7:
+                stated = {"value": rng.normal(seen, sigma_m).tolist(), "sigma": [sigma_m] * dim}
+                log.append(Sighting(seq=0, t=m.t, pose=m.to, landmark=tag, model="position", **stated))
+    return renumbered(log)
+
+
+@pytest.mark.parametrize(("dim", "sigma_m", "apart_m"), [(2, 0.3, 0.1), (3, 0.3, 0.15)])
+def test_a_rough_camera_before_boards_of_tags_is_not_taken_for_a_wrong_tag_size(dim, sigma_m, apart_m):
+    logs = {robot: past_boards(dim, robot, x, apart_m) for robot, x in enumerate([0.02, 0.02, sigma_m])}
+    table = Table(logs).rest()
+    assert not table.status(0).noisy_robots and not len(table.snapshot(0).evidence.rejected)
