@@ -207,7 +207,7 @@ class Auditor:
         """`solution` is the evidence's."""
         false = self._false or {}
         if not isinstance(solution, StreamedSolution):
-            return suspects_in(self._whole_logs(evidence), (*OUTLINED, *BULK), evidence, false)
+            return suspects_in(self.whole_logs(evidence), (*OUTLINED, *BULK), evidence, false)
         outlined = suspects_in(self.logs(lasts_of(evidence)).values(), OUTLINED, evidence, false)
         return Suspects.joined([outlined, solution.suspects])
 
@@ -219,7 +219,7 @@ class Auditor:
     def protection(self, evidence: Evidence, solution: Solution) -> Protection:
         """Against those, and the steps that it calls doubtful. A streamed solve has eliminated any step."""
         doubtful, is_streamed = evidence.doubtful, self.streams(evidence)
-        logs = self._whole_logs(evidence) if len(doubtful) and not is_streamed else []
+        logs = self.whole_logs(evidence) if len(doubtful) and not is_streamed else []
         steps = [
             {Kind.ODOMETRY: table.where(np.isin(table.seq, doubtful[doubtful[:, 0] == log.robot, 1]))}
             for log in logs
@@ -279,7 +279,7 @@ class Auditor:
         while len(plain) >= _CACHED_SOLUTIONS or sum(len(s.state) for _, s in plain if s) > _CACHED_VARIABLES:
             del self._solved[plain.pop(0)[0]]
 
-    def _whole_logs(self, evidence: Evidence) -> list[Log]:
+    def whole_logs(self, evidence: Evidence) -> list[Log]:
         lasts = lasts_of(evidence)
         return [
             read_log(robot, self._read(robot), lasts[robot] + 1) if robot in self._outlined else log
@@ -288,7 +288,7 @@ class Auditor:
 
     def _plain(self, evidence: Evidence, hints: Sequence[Snapshot], best: Solution | None) -> Solution | None:
         try:
-            solution = solve_logs(self._whole_logs(evidence), evidence, hints)
+            solution = solve_logs(self.whole_logs(evidence), evidence, hints)
         except UnsolvableError:
             return best
         return solution if best is None else better_of(best, solution)

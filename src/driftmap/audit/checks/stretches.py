@@ -1,0 +1,82 @@
+"""Where odometry that no tag spans is contradicted, and any of its steps may be the false one."""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from driftmap.audit.checks.residuals import predictions, testable
+from driftmap.audit.solving.solution import Solution
+from driftmap.audit.suspects import Suspects
+from driftmap.audit.tables import ANCHORS, SIGHTINGS, Kind, Log, Table
+from driftmap.model.arrays import Bools, Floats
+
+_SAMPLE = 60
+_ONE_PASS = 60  # Poses with sightings, between two sightings of a tag.
+_STRAINED = 25.0  # In χ²: five sigmas.
+_LEAST_REDUNDANCY = 1e-9
+
+
+def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solution) -> float:
+    """The most that anything could move if another such step were the false one, or one more were.
+
+    The error is that of a step which is set aside, or the opening of a loop whose steps are all in use. With
+    a truth that shows false ones in use, it is also that of the good measurements which they drive out.
+    """
+    steps = [log.tables[Kind.ODOMETRY].where(_unspanned(log)) for log in logs if Kind.ODOMETRY in log.tables]
+    if not steps or not len(blind := Table.joined(steps)):
+        return 0.0
+    is_aside = _among(blind, suspects.good_aside) | _among(blind, suspects.false_aside)
+    aside, used = [(Kind.ODOMETRY, blind.where(is_aside))], blind.where(~is_aside)
+    if keeps_false_steps(logs, suspects):
+        aside += [(kind, x) for kind, x in suspects.good_aside.items() if kind in (*ANCHORS, Kind.CLOSURE)]
+    errors = [error for kind, table in aside for error in _errors(kind, table, solution)]
+    used = used.where(np.linspace(0, len(used) - 1, min(_SAMPLE, len(used))).astype(np.int64))
+    for row, residual, predicted in predictions(Kind.ODOMETRY, used, solution):
+        left, axes = np.linalg.eigh(np.eye(len(residual)) - predicted)
+        freed = axes @ (residual @ axes * (left > _LEAST_REDUNDANCY) / np.maximum(left, _LEAST_REDUNDANCY))
+        errors += [np.linalg.solve(used.root[row], freed)] * bool(residual @ freed > _STRAINED)
+    dim = solution.group.dim
+    across_m = float(np.linalg.norm(np.ptp(solution.state[1:, :dim], axis=0)))
+    sways_m = (np.linalg.norm(x[:dim]) + min(float(np.linalg.norm(x[dim:])), 2.0) * across_m for x in errors)
+    return float(max(sways_m, default=0.0))
+
+
+def keeps_false_steps(logs: Collection[Log], suspects: Suspects) -> bool:
+    """By the truth, and where no tag spans them."""
+    owners = (log for log in logs if Kind.ODOMETRY in suspects.false_kept and Kind.ODOMETRY in log.tables)
+    return any(
+        (_among(log.tables[Kind.ODOMETRY], suspects.false_kept) & _unspanned(log)).any() for log in owners
+    )
+
+
+def _unspanned(log: Log) -> Bools:
+    """By step: whether no tag is seen in the same pass both before it and after."""
+    steps, tables = log.tables[Kind.ODOMETRY], [log.tables[kind] for kind in SIGHTINGS if kind in log.tables]
+    if not tables:
+        return np.ones(len(steps), dtype=np.bool_)
+    seen = Table.joined(tables)
+    seen = seen.where(np.lexsort((seen.pose, seen.target)))
+    places = np.searchsorted(np.unique(seen.pose), seen.pose)
+    is_pass = (np.diff(seen.target) == 0) & (np.diff(places) <= _ONE_PASS)
+    begun, ended = (
+        np.sort(x[is_pass]).searchsorted(steps.pose, "right") for x in (seen.pose[:-1], seen.pose[1:])
+    )
+    return begun == ended
+
+
+def _among(steps: Table, some: dict[Kind, Table]) -> Bools:
+    if not (others := some.get(Kind.ODOMETRY)):
+        return np.zeros(len(steps), dtype=np.bool_)
+    names = set(zip(others.robot.tolist(), others.seq.tolist(), strict=True))
+    return np.array(
+        [x in names for x in zip(steps.robot.tolist(), steps.seq.tolist(), strict=True)], np.bool_
+    )
+
+
+def _errors(kind: Kind, table: Table, solution: Solution) -> list[Floats]:
+    """Of the rows that the solution can test, in metres and radians."""
+    factors, known = testable(kind, table, solution)
+    if not len(factors):
+        return []
+    residuals = factors.linearised(solution.group, solution.state)[0]
+    return [*(np.linalg.pinv(table.root[known]) @ residuals[..., None])[..., 0]]
