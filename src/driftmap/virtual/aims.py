@@ -6,7 +6,7 @@ from typing import Literal
 
 from driftmap.virtual.schedule import Episode
 from driftmap.virtual.trial import OVERTIME_S, Case, case_for
-from driftmap.virtual.twists import NewDrive, Twists
+from driftmap.virtual.twists import DeadOdometry, NewDrive, Twists
 from driftmap.virtual.worlds import Settings, World
 
 _DISKS: tuple[Literal["empty", "stopped", "running"], ...] = "empty", "empty", "stopped", "running"
@@ -55,6 +55,22 @@ def glimpses(seed: int) -> Case:
     parted_s = draw.uniform(0.6, 1.0) * duration_s
     split = Episode("lasting_split", tuple(range(count)), parted_s, parted_s, 0)
     return Case(World("tagged", seed, count, settings, Twists(glimpses=1.0)), [split])
+
+
+def dead_odometry(seed: int) -> Case:
+    """Robot 0's odometry stands still or falls short for a while, and perhaps a fault follows."""
+    draw = random.Random(f"dead odometry {seed}")
+    count, duration_s = draw.choice([2, 3, 4]), draw.choice([25, 35])
+    settings = _small_mine(draw, count, duration_s) | {
+        "dimension": draw.choice([2, 2, 3]),
+        "tags.untagged": draw.choice([0.0, 0.0, 0.5]),
+        "control.survey_spacing_m": 25,
+    }
+    start_s, for_s = draw.uniform(0.2, 0.7) * duration_s, draw.choice([0.5, 2.0, 6.0])
+    dead = DeadOdometry(0, start_s, for_s, draw.choice([0.0, 0.0, 0.5]))
+    kill_s, robots = draw.uniform(start_s, duration_s), tuple(range(count))
+    episodes = [Episode(draw.choice(["wipe", "isolate", "partition"]), robots, kill_s, kill_s + 2, 1)]
+    return Case(World("tagged", seed, count, settings, Twists(dead=(dead,))), episodes[: draw.randrange(2)])
 
 
 def new_drives(seed: int) -> Case:
@@ -127,4 +143,5 @@ AIMS: dict[str, Callable[[int], Case]] = {
     "glimpses": glimpses,
     "new-drives": new_drives,
     "clocks": clocks,
+    "dead-odometry": dead_odometry,
 }
