@@ -20,34 +20,35 @@ from driftmap.outliers.debiasing import restated, select_despite_bias
 from driftmap.outliers.gating.cost import ANCHOR, TIE
 from driftmap.outliers.gating.strain import Strained, freed_of
 from driftmap.outliers.hypotheses.conflicts import Conflict, OtherAnswers
-from driftmap.outliers.hypotheses.stretches import Rival, errors_of, giving, roots_of
+from driftmap.outliers.hypotheses.stretches import MOST_UNDERSTATED, Rival, errors_of, giving, roots_of
 from driftmap.outliers.selection import Selection
 
 _MOST_TRIES = 8  # Any further rivals are only covered.
-_MOST_UNDERSTATED = 1000.0  # In variance.
 
 
 def select_despite_odometry(problem: Problem) -> Selection:
     best, won = select_despite_bias(problem), list[tuple[Rival, list[Ints]]]()
-    gains: dict[bytes, float] = {}  # By the stretches of a rival that has lost.
+    is_close: dict[bytes, bool] = {}  # By the stretches of a rival that has lost.
     for _ in range(_MOST_TRIES):
-        if not (rival := next((x for x in best.rivals if x.cut.tobytes() not in gains), None)):
+        if not (rival := next((x for x in best.rivals if x.cut.tobytes() not in is_close), None)):
             break
         cut = set(rival.cut.tolist())
         claims = [replace(x, is_broken=True) if at in cut else x for at, x in enumerate(problem.claims)]
         other = select_despite_bias(broken := Problem(problem.group, claims))
-        if noisier := _noisier(problem, rival, min(best.cost, other.cost + rival.price + TIE)):
+        noisier = _noisier(problem, rival)
+        if noisier and noisier.cost + ANCHOR < min(best.cost, other.cost + rival.price + TIE):
             best = noisier
             break
         if (saved := best.cost - other.cost - rival.price) > 0 and _frames(other) <= _frames(best):
             won.append((rival, _runners_up(best, rival) if saved < ANCHOR else []))
             best, problem = other, broken
         else:
-            gains[rival.cut.tobytes()] = saved + rival.price
+            agree = bool(noisier and noisier.solution.inside[rival.opposed].sum() > 1)
+            is_close[rival.cut.tobytes()] = agree or best.cost - other.cost > rival.least
     for rival, runners_up in won:
         best = _without(best, rival, runners_up)
     for rival in best.rivals:
-        if gains.get(rival.cut.tobytes(), np.inf) > rival.least:
+        if is_close.get(rival.cut.tobytes(), True):
             best = _covering(
                 best, rival.series, rival.opposed, [*rival.doubts, *_alike(best, rival, rival.doubts[-1])]
             )
@@ -105,12 +106,12 @@ def _covering(
     )
 
 
-def _noisier(problem: Problem, rival: Rival, to_beat: float) -> Selection | None:
-    """With the closures in, if it costs less that the paths which see no tags understate their noise.
+def _noisier(problem: Problem, rival: Rival) -> Selection | None:
+    """As if the paths that see no tags understated their noise. That is one mistake, which `cost` lacks.
 
     With n degrees of freedom, s times the variance costs n · log s. Error bars then widen by as much.
     """
-    if not 1 < (scale := rival.understated) < _MOST_UNDERSTATED:
+    if not 1 < (scale := rival.understated) < MOST_UNDERSTATED:
         return None
     sighting = {x.factor.anchor[0] for x in problem.claims if x.factor and x.factor.landmarks}
     robots = {x.factor.anchor[0] for x in (problem.claims[at] for at in rival.series) if x.factor} - sighting
@@ -127,8 +128,7 @@ def _noisier(problem: Problem, rival: Rival, to_beat: float) -> Selection | None
     rows = problem.claim_rows[inside]
     held = solution.sigma.projected(starts_of(rows), solution.whitened(inside)[0])
     freedom = max(float(rows.sum() - np.einsum("nii->", held)), 1.0)
-    if not found.cost + ANCHOR + freedom * np.log(scale) / gate(problem.group.dof) < to_beat:
-        return None
+    found = replace(found, cost=found.cost + freedom * np.log(scale) / gate(problem.group.dof))
     found = restated(
         replace(found, rivals=[], drift=max(scale, scale * solution.chi2[inside].sum() / freedom)), problem
     )

@@ -15,6 +15,7 @@ from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.solution import Solution
+from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, FOLLOWER, STEP, TIE, prices
 from driftmap.outliers.gating.growth import Growth
@@ -23,11 +24,12 @@ from driftmap.outliers.structure import forest
 
 # The prices of a false stretch. A stand ties with one prior or survey, and any other with two.
 STAND, DRIVE = STEP, 2 * ANCHOR + TIE / 2
+MOST_UNDERSTATED = 1000.0  # How many times the stated variance a path may have.
+_TWO_CLOSURES = CLOSURE + FOLLOWER / 2  # Less than they cost, and more than one does.
+_ONE_SPOT = 32  # Poses within which agreeing closures may be one mistake.
 _NEIGHBOURS = 8
-_ALIKE, _RIGID = (
-    0.25,
-    0.01,
-)  # Two errors differ by less than the first share, or their distance by the second.
+_ALIKE = 0.25  # Of their size: by how much two errors that agree may differ.
+_RIGID = 0.01  # Of the distance between two surveys: by how much the path may drift besides.
 _NO_EFFECT = 1e-6  # In sigmas of one claim, for a sigma of another.
 _NONE = np.empty(0, dtype=np.int64)
 
@@ -41,9 +43,7 @@ class Rival(NamedTuple):
     price: float
     least: float  # The fall in cost, before that price, from which it has to be covered.
     doubts: list[Strained]  # How the map would move, if they are kept and this is true.
-    unchecked: (
-        Ints  # If they are stands: those of the same robots that nothing tests, which may be lifts too.
-    )
+    unchecked: Ints  # If they are stands: their robots' others that nothing tests, which may be lifts too.
     understated: float = 1.0  # How many times the stated variance of paths would let those closures pass.
 
 
@@ -116,25 +116,39 @@ def _agreeing(growth: Growth) -> Iterator[tuple[Ints, Ints]]:
     candidates, out = growth.candidates, np.flatnonzero(growth.state.failed)
     if not len(out):
         return
-    stated, believed = growth.backbone.matched_points(growth.state.solution.values, out)
-    errors, middles = stated - believed, (stated + believed) / 2
-    near = KDTree(middles).query(middles, [*range(1, min(_NEIGHBOURS, len(out)) + 1)])[1]
-    one, other = np.arange(len(out)).repeat(near.shape[1]), near.ravel()
-    is_anchor, sizes_m = candidates.near[out] == 0, np.linalg.norm(errors, axis=1)
-    signs = np.where((errors[one] * errors[other]).sum(axis=1) < 0, -1.0, 1.0)[:, None]
-    apart_m = [np.linalg.norm(points[one] - points[other], axis=1) for points in (stated, believed)]
-    agree = np.where(
+    group, values, rigid = growth.problem.group, growth.state.solution.values, out[candidates.rigid[out]]
+    points = np.stack(growth.backbone.matched_points(values, out))  # As stated, and as believed.
+    turns = np.tile(np.eye(group.dim), (len(out), 1, 1))
+    near, far, near_from_far, *_ = growth.backbone.links_of(rigid)
+    turned = group.compose(group.compose(values[near], near_from_far), group.inverse(values[far]))
+    turns[candidates.rigid[out]] = group.rotation(turned)
+
+    def misses_m(one: Ints, other: Ints) -> Floats:
+        """By how much the motion that mends the one misses the other, taken either way round."""
+        moved = points[0, one] + times(turns[one], points[::-1, other] - points[1, one])
+        return np.linalg.norm(moved - points[:, other], axis=2)
+
+    middles, sizes_m = points.mean(axis=0), np.linalg.norm(points[0] - points[1], axis=1)
+    firsts = forest.firsts(np.where(candidates.sighting[out], candidates.far[out], ~out))  # One for each tag.
+    nearest = firsts[
+        KDTree(middles[firsts]).query(middles, [*range(1, min(_NEIGHBOURS, len(firsts)) + 1)])[1]
+    ]
+    one, other = np.arange(len(out)).repeat(nearest.shape[1]), nearest.ravel()
+    is_anchor, apart_m = candidates.near[out] == 0, np.linalg.norm(points[:, one] - points[:, other], axis=2)
+    agree = _ALIKE * np.minimum(sizes_m[one], sizes_m[other]) > np.where(
         is_anchor[one] & is_anchor[other],
-        np.abs(np.subtract(*apart_m))
-        < _RIGID * apart_m[0] + _ALIKE * np.minimum(sizes_m[one], sizes_m[other]),
-        np.linalg.norm(errors[one] - signs * errors[other], axis=1) < _ALIKE * sizes_m[one],
+        np.abs(apart_m[0] - apart_m[1]) - _RIGID * apart_m[0],
+        misses_m(one, other).min(axis=0),
     )
-    groups = batches(forest.joined(np.arange(len(out)), one[agree], other[agree]))
-    for group in sorted(groups, key=len, reverse=True):
-        sides = np.stack([candidates.near[out[group]], candidates.far[out[group]]])
-        if is_anchor[group].any() or len(np.unique(growth.backbone.landmark[sides[1]])) > 1:
-            is_turned = (errors[group] @ errors[group[is_anchor[group].argmax()]] < 0) & ~is_anchor[group]
-            yield out[group], np.where(is_turned, sides[::-1], sides)
+    # Under noisier odometry, closures that only just fail may agree however unlike their errors are.
+    is_near = candidates.closure[out] & (growth.state.tests.chi2[out] < MOST_UNDERSTATED * group.dof)
+    alike = sorted(batches(forest.joined(np.arange(len(out)), one[agree], other[agree])), key=len)
+    for some in [np.flatnonzero(is_near), *alike[::-1]]:
+        sides = np.stack([candidates.near[out[some]], candidates.far[out[some]]])
+        if is_anchor[some].any() or len(np.unique(growth.backbone.landmark[sides[1]])) > 1:
+            leader = np.full_like(some, some[is_anchor[some].argmax()])
+            is_turned = (misses_m(leader, some).argmin(axis=0) > 0) & ~is_anchor[some]
+            yield out[some], np.where(is_turned, sides[::-1], sides)
 
 
 class _Graph(NamedTuple):
@@ -171,30 +185,24 @@ class _Graph(NamedTuple):
 
     def against(self, group: Ints, sides: Ints) -> Rival | None:
         """Any stands, or else the one stretch, without which those candidates would lie between two parts."""
-        growth, sides = self.growth, self.part[sides]
-        is_across = sides[0] != sides[1]
+        growth, is_across = self.growth, np.not_equal(*self.part[sides])
         group, sides = group[is_across], sides[:, is_across]
-        worth = prices(growth.state, group).sum()
+        if not (worth := prices(growth.state, group).sum()) > _TWO_CLOSURES:
+            return None
+        solution, poses = growth.state.solution, growth.backbone.given.keys.poses
+        are_closures = growth.candidates.closure[group].all()
+        ends = [poses[node] for node in sides[0].tolist() if are_closures]
+        is_spread = ends and max(ends) > (min(ends)[0], min(ends)[1] + _ONE_SPOT)
         for may_go, price, least in (
-            (self.stands, STAND, CLOSURE + FOLLOWER / 2),
-            (np.ones_like(self.stands), DRIVE, ANCHOR + TIE),
+            (self.stands, STAND, _TWO_CLOSURES),
+            (np.ones_like(self.stands), DRIVE, _TWO_CLOSURES if is_spread else ANCHOR + TIE),
         ):
-            if worth > least and (found := self._parting(sides, may_go, price == STAND)):
+            if worth > least and (found := self._parting(self.part[sides], may_go, price == STAND)):
                 cut, series = (self.stretches[some] for some in found)
-                claims, solution = growth.candidates.claim[group], growth.state.solution
-                are_closures = price == DRIVE and growth.candidates.closure[group].all()
-                understated = np.median(growth.state.tests.chi2[group]) / solution.problem.group.dof
+                claims, chi2 = growth.candidates.claim[group], float(np.median(growth.state.tests.chi2[group]))
+                scale = chi2 / solution.problem.group.dof if are_closures and price == DRIVE else 1.0
                 stated, doubts = claims[growth.candidates.end[group] >= 0], giving(solution, series, claims)
-                return Rival(
-                    cut,
-                    series,
-                    stated,
-                    price,
-                    least,
-                    doubts,
-                    self._unchecked(cut),
-                    understated if are_closures else 1.0,
-                )
+                return Rival(cut, series, stated, price, least, doubts, self._unchecked(cut), scale)
         return None
 
     def _unchecked(self, cut: Ints) -> Ints:

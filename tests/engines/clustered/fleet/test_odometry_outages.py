@@ -3,10 +3,14 @@
 import numpy as np
 import pytest
 
+from driftmap.audit.report import audit
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.measurements import Odometry, Sighting, Survey
-from tests.engines.clustered.fleet.rides import Ride
+from driftmap.virtual import VirtualFleet
+from driftmap.virtual.aims import dead_odometry
+from driftmap.virtual.run import observe
+from tests.engines.clustered.fleet.rides import Lap, Ride
 from tests.engines.clustered.fleet.table import renumbered
 
 
@@ -106,3 +110,64 @@ def test_a_robot_that_truly_parks_loses_nothing(blind):
 def test_it_keeps_no_path_raw_if_it_sees_tags_meanwhile():
     ride = Ride("park", steps=400, pace_m=0.05, before=300, after=300, reach_m=10.0)
     assert (0, topic_of(Subject.PIECE, 2)) not in {(x.owner, x.topic) for x in ride.table().rest().records}
+
+
+@pytest.mark.parametrize("seed", [15, 28, 38])
+def test_a_stretch_that_misses_a_turn_is_all_that_is_rejected(seed):
+    source = dead_odometry(seed).world.source()
+    fleet = VirtualFleet(source, "clustered", seed, feed_s=1.0)
+    fleet.run_shift()
+    assert fleet.settle(30.0) is not None
+    assert rejected(fleet) == [*map(list, source.truth().false)]
+
+
+@pytest.mark.parametrize(
+    "ride",
+    [
+        Ride("slide", blind=0, beyond="known tags", before=140, seed=221),  # Issued before tags refute it.
+        Ride("slide", dim=3, steps=200, blind=5, before=151, seed=245),  # Tags beyond are seen one by one.
+        Lap("stuck", dim=3, steps=30, every=10),
+        Lap("stuck", steps=4),
+        Lap("slow", steps=30, every=20),
+        Lap(understated=10, seed=1),
+        Lap(understated=10, every=20, seed=2),
+        Lap(dim=3, understated=20, every=10, seed=2),
+    ],
+    ids=repr,
+)
+def test_nothing_that_agrees_loses_to_odometry_in_silence(ride):
+    table = ride.table().rest()
+    assert table.status(0).conflicts
+    assert ride.misses(table) < 4.5
+
+
+def test_closures_that_agree_are_kept_if_odometry_understates_its_noise():
+    table = Lap(understated=10, seed=1).table().rest()
+    assert not rejected(table) and table.snapshot(0).noise_scale > 5
+
+
+@pytest.mark.parametrize(
+    "ride",
+    [
+        Ride("lift", 3, blind=0),
+        Ride("lift", blind=5, beyond="prior"),
+        Lap("slow"),
+        Lap(understated=10, seed=1),
+    ],
+    ids=repr,
+)
+def test_the_audit_finds_no_promise_broken(ride):
+    report = audit(observe(ride.table()), workers=1)
+    assert [verdict.detail for verdict in report.promises if verdict.held is False] == []
+
+
+@pytest.mark.xfail(strict=True, reason="a smooth error of under ten sigmas passes screening's wide gate")
+def test_wheels_that_spin_for_fifteen_centimetres_leave_the_poses_covered():
+    ride = Ride("spin", 3, 3, pace_m=0.05, before=400, after=400, seed=132)
+    assert ride.misses(ride.table().rest()) < 6
+
+
+@pytest.mark.xfail(strict=True, reason="nothing estimates odometry's own noise where tags are in view")
+def test_odometry_that_understates_its_noise_among_tags_leaves_the_poses_covered():
+    ride = Ride("park", understated=10, seed=1)
+    assert ride.misses(ride.table().rest()) < 6

@@ -42,8 +42,8 @@ class Doubt(NamedTuple):
 
 
 class LeadIn(NamedTuple):
-    prior: int  # Seqs.
-    step: int  # The first after it.
+    rejected: int  # Seqs.
+    step: int  # The nearest that may be false instead.
     doubt: Doubt
 
 
@@ -53,6 +53,32 @@ def in_stretches(robot: int, belief: Belief, dim: int) -> Iterator[Doubt]:
         if (x := claim.factor) and x.anchor[0] == robot and belief.frame_of(x.poses[0]):
             gaps = (float(np.linalg.norm(gap)) for gap in np.split(error, [dim]))
             yield Doubt(x.anchor[1] + 1, x.poses[0][1] + 1, belief.poses(x.poses)[0, :dim], *gaps)
+
+
+def beside_steps(path: Path, belief: Belief) -> Iterator[LeadIn]:
+    """And for the poses with no sightings before a step that the judge rejects, unless that step stands out.
+
+    It was in doubt because sightings further on refuted it, when the steps before had been issued.
+    """
+    store, group = path.store, path.group
+    steps = (x for x in belief.rejected if x.odometry and x.name[0] == path.robot)
+    for x in (claim.factor for claim in sorted(steps, key=lambda claim: claim.name)):
+        if not x or not store.blocks or (number := store.number_of(x.anchor[1])) is None:
+            continue
+        (start, stop), ends = store.run_of(number), [x.anchor, x.poses[0]]
+        if not start < number < stop or not belief.frame_of(ends[0]) == belief.frame_of(ends[1]) is not None:
+            continue
+        here, there = belief.poses(ends)
+        both = store.chain(number - 1, number + 1).steps
+        before, stated = both.values
+        error = group.difference(stated, believed := group.between(here, there))
+        if np.linalg.norm(group.difference(before, believed)) > np.linalg.norm(error) / 2:
+            seen = store.chain(max(number - _AT_ONCE, start), number).sightings.poses
+            first = int(seen[-1]) + 1 if len(seen) else store.id_of(max(number - _AT_ONCE, start))
+            gaps = (float(np.linalg.norm(gap)) for gap in np.split(error, [group.dim]))
+            if first <= x.anchor[1]:
+                doubt = Doubt(first, x.anchor[1] + 1, here[: group.dim], *gaps)
+                yield LeadIn(int(both.seqs[1]), int(both.seqs[0]), doubt)
 
 
 def lead_ins(path: Path, belief: Belief, forces: Forces) -> Iterator[LeadIn]:

@@ -8,59 +8,81 @@ steps a..b lack one offset δ, then with u the weighted residuals of the steps a
 where each sum is over a..b. Running sums give that for every stretch at once.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.gaussian.gate import gate
+from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _CONTEXT = 100  # Poses on each side of the open steps.
 _GOES_ON = 1e-2  # The odds at which the steps beside a stretch are part of it. That is no further mistake.
 _SUDDEN = 1e-3  # The odds that a stretch would end by chance just where odometry changes suddenly.
 _LEAST_SHARE = 0.15  # Of a step's length. Less than that is a wheel's radius, or a gyro's bias.
+_FREE_M, _FREE_RAD = 0.9, 0.3  # The sigmas of a released step, from which a fit still finds its way.
+_STEP_PRICE = 2.0  # In χ², for each number that is released: twice what that gains by chance.
+_STRIDES = 1, 3, 12, -6, -24  # Outwards. Fewer steps than that may be wrong by too little to show.
+_MOST_CHANGES = 4
 _NO_HOLD = 1e-9  # A share of a step's weight.
 
 
 class Outage(NamedTuple):
     places: Ints
-    mended: Chain  # With the offset added to those steps, about as surely as it is large.
+    misfit: float  # The χ² without those steps, and what leaving out so many gains in any case.
     credit: float  # The χ² that it is worth besides, for the ends at which odometry changes suddenly.
 
 
-def outage(chain: Chain, open_steps: Bools) -> Outage | None:
+def outage(chain: Chain, open_steps: Bools, misfit_of: Callable[[Chain], float]) -> Outage | None:
     """The likeliest, unless that is a single step."""
     if len(opened := np.flatnonzero(open_steps)) < 2:
         return None
     start, stop = max(int(opened[0]) - _CONTEXT, 0), min(int(opened[-1]) + _CONTEXT, len(chain.steps))
-    line, dim = _Line(chain.part(start, stop), open_steps[start:stop]), chain.group.dim
-    credits = gate(dim, _SUDDEN) * is_sudden(chain)[start : stop + 1]
-    gains, offsets = line.gains(0, 0)
-    a, b = map(int, np.unravel_index((gains + credits[:, None] + credits).argmax(), gains.shape))
-    if b - a < 2 or not line.is_large(offsets)[a, b]:
+    line, changes = _Line(chain.part(start, stop), open_steps[start:stop]), _changes(chain)
+    least, dof = gate(chain.group.dof, _SUDDEN), chain.group.dof
+    credits, (gains, offsets) = least * (changes > least), line.gains(0, 0)
+    own = credits[start : stop + 1]
+    a, b = map(int, np.unravel_index((gains + own[:, None] + own).argmax(), gains.shape))
+    if not (gains[a, b] > 0 and line.is_large(offsets)[a, b]):
         return None
-    offset, credit = offsets[a, b], float(credits[a] + credits[b])
-    while (wider := line.widened(a, b)) != (a, b):
+    while b - a > 1 and (wider := line.widened(a, b)) != (a, b):
         a, b = wider
-    places, values, roots = start + np.arange(a, b), chain.steps.values.copy(), chain.steps.roots.copy()
-    values[places, :dim] += offset @ line.turns[a:b]
-    sigmas = 1 / np.abs(np.einsum("nii->ni", roots[places]))
-    sigmas[:, :dim] = np.hypot(sigmas[:, :dim], np.linalg.norm(offset) / 2)
-    roots[places] = np.eye(chain.group.dof) / sigmas[:, None]
-    return Outage(places, replace(chain, steps=replace(chain.steps, values=values, roots=roots)), credit)
+
+    @cache
+    def misfit(first: int, last: int) -> float:
+        if not (0 <= first < last <= len(open_steps) and open_steps[first:last].all()):
+            return np.inf
+        return misfit_of(released(chain, np.arange(first, last))) + _STEP_PRICE * dof * (last - first)
+
+    # Where a turn has been missed, those ends are wrong. Fits move them, by a stride or to a sudden change.
+    sudden = np.flatnonzero(credits)
+    ends, before = (start + a, start + b), None
+    while ends != before:
+        before = a, b = ends
+        moves = [(a - n, b) for n in _STRIDES] + [(a, b + n) for n in _STRIDES]
+        for near in (sudden[np.abs(sudden - end).argsort(kind="stable")[:_MOST_CHANGES]] for end in ends):
+            moves += [move for x in near.tolist() for move in ((x, b), (a, x))]
+        moves = [ends, *(move for move in moves if misfit(*move) < np.inf)]
+        ends = min(moves, key=lambda move: misfit(*move) - credits[list(move)].sum())
+    return Outage(np.arange(a, b), misfit(a, b), float(credits[[a, b]].sum())) if b - a > 1 else None
 
 
-def is_sudden(chain: Chain) -> Bools:
-    """By pose: whether the steps into it and out of it differ by more than their noise."""
-    dim = chain.group.dim
-    changes = np.einsum(
-        "nij,nj->ni", chain.steps.roots[1:, :, :dim], np.diff(chain.steps.values[:, :dim], axis=0)
-    )
-    return np.pad((changes**2).sum(axis=1) / 2 > gate(dim, _SUDDEN), 1)
+def released(chain: Chain, places: Ints) -> Chain:
+    group, roots = chain.group, chain.steps.roots.copy()
+    roots[places] = np.diag(1 / np.repeat([_FREE_M, _FREE_RAD], [group.dim, group.dof - group.dim]))
+    return replace(chain, steps=replace(chain.steps, roots=roots))
+
+
+def _changes(chain: Chain) -> Floats:
+    """By pose: the χ² of the difference between the steps into it and out of it."""
+    steps = chain.steps
+    changes = times(steps.roots[1:], chain.group.difference(steps.values[:-1], steps.values[1:]))
+    return np.pad((changes**2).sum(axis=1) / 2, 1)
 
 
 class _Line:
@@ -68,7 +90,7 @@ class _Line:
 
     def __init__(self, chain: Chain, open_steps: Bools) -> None:
         dim, count, poses = chain.group.dim, len(chain.poses), steered(chain)
-        self._dim, self.turns = dim, motion.rotations_of(poses)[:-1]
+        self._dim = dim
         self._variances = (1 / np.einsum("nii->ni", chain.steps.roots)[:, :dim] ** 2).mean(axis=1)
         points, variances = chain.sighted(poses, np.arange(len(chain.sightings)))
         weights, ends = dim / variances, (chain.seen_from, count + chain.tracks)

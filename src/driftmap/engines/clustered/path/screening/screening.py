@@ -18,7 +18,7 @@ from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path.issued import NONE
-from driftmap.engines.clustered.path.screening.outages import outage
+from driftmap.engines.clustered.path.screening.outages import outage, released
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -202,23 +202,31 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         elif len(seqs := _restless(chain, min(step, tag))):
             return Findings(false, restless=seqs)
         elif is_step:
-            return Findings(false, steps, len(steps) == 1 and step < min(tag, rest) - margin)
+            # The steps before it may be as much to blame, but issued.
+            is_alone = len(steps) == 1 and (
+                not steps[0] or open_steps[steps[0] - 1] or steps[0] in chain.seen_from
+            )
+            return Findings(false, steps, bool(is_alone and step < min(tag, rest) - margin))
         else:
             return Findings(false, moved=moved)
 
 
 def _by_stretch(chain: Chain, open_steps: Bools, misfit: float, least: float) -> tuple[float, Ints]:
-    """The χ² with a stretch of steps mended, and their places, if no one step or tag leaves as little.
+    """The χ² with a stretch of steps released, and their places, if no one step or tag leaves as little.
 
-    One tag on a vehicle fits as well, but wouldn't set off just as the odometry changes.
+    One tag on a vehicle fits as well, but wouldn't set off just as the odometry changes. Nor is it a stretch
+    if only its two ends are at fault.
     """
-    if found := outage(chain, open_steps):
-        _, left, scale = _fitted(found.mended)
-        left += scale * len(found.places) * chain.group.dim  # What loosening them gains in any case.
-        most = min(least - scale * _margin(chain), misfit - scale * gate(chain.group.dof, FALSE_ALARM))
-        if left - scale * found.credit < most and (found.credit or not len(_restless(chain, least))):
-            return left, found.places
-    return np.inf, NONE
+    if not (found := outage(chain, open_steps, lambda other: _fitted(other)[1])):
+        return np.inf, NONE
+    (first, last), scale = found.places[[0, -1]].tolist(), _fitted(released(chain, found.places))[2]
+    most = min(least - scale * _margin(chain), misfit - scale * gate(chain.group.dof, FALSE_ALARM))
+    if not found.misfit - scale * found.credit < most:
+        return np.inf, NONE
+    inner = chain.part(first + 1, last)
+    is_sound_within = last - first > _FEW_RIVALS and spanned(inner).all() and is_quiet(_fitted(inner)[0])
+    is_tag = not found.credit and len(_restless(chain, least))
+    return (np.inf, NONE) if is_sound_within or is_tag else (found.misfit, found.places)
 
 
 def _rescaled(chain: Chain, misfit: float, least: float) -> Chain | None:
@@ -287,21 +295,21 @@ def _by_step(fit: Fit, open_steps: Bools, jump: int | None) -> tuple[float, Ints
     chain, strained = fit.chain, np.argsort(-_misfits(fit.step_rows) * open_steps)
 
     @cache
-    def released(place: int) -> tuple[float, float]:
+    def without(place: int) -> tuple[float, float]:
         if not (0 <= place < len(open_steps) and open_steps[place]):
             return np.inf, np.inf
         roots = chain.steps.roots.copy()
         roots[place] = _RELEASED * np.eye(chain.group.dof)
         return _fitted(replace(chain, steps=replace(chain.steps, roots=roots)))[1:]
 
-    best = min([*strained[:3].tolist(), *([jump - 1] if jump else [])], key=released, default=0)
-    while (better := min(best, best - 1, best + 1, key=released)) != best:
+    best = min([*strained[:3].tolist(), *([jump - 1] if jump else [])], key=without, default=0)
+    while (better := min(best, best - 1, best + 1, key=without)) != best:
         best = better
-    least, scale = released(best)
+    least, scale = without(best)
     if not _fitted_less(fit, least):
         return least, np.array([best]), scale
     limit = least + _margin(chain) * scale
-    first, last = (_reach(best, way, lambda place: released(place)[0] < limit) for way in (-1, 1))
+    first, last = (_reach(best, way, lambda place: without(place)[0] < limit) for way in (-1, 1))
     return least, np.arange(first, last + 1), scale
 
 
