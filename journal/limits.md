@@ -20,6 +20,8 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a false survey of a tag that nobody has sighted, or a false prior that nothing checks | hang the tag where the survey says, or move the robot and all that it alone saw. Every log is the same to the byte, and there the anchor is true and wide error bars are inflated. The answer says so: [`protection_m`](protection-levels.md) is null |
 | two false surveys that agree, against one true prior | move the path and its tags to the surveys. The data are the same, the surveys are true and the prior is false, which is one mistake for two. `protection_m` is null for every place |
 | ranges alone from a straight or level path | the mirror image of the mine gives the same ranges. [The better fit is given](mirror-images.md), and error bars cover both |
+| a lift with nothing known beyond it | the data are those of a robot that parked out of sight of any tag, in a mine of one level ([false odometry](false-odometry.md)) |
+| wheels that spin unseen, against one prior or survey, or up to four closures from one spot | the data are those of sound wheels and that one false measurement, which is far more common. A stand is covered even then |
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
 | two mines with no surveys, no grid and the same spacing of tags | a day in one has the data of a day in the other, so `--from` takes it |

@@ -21,7 +21,7 @@ Slips of 10 and 15 cm and of 0.03 rad, in 2D and 3D, with a stop and without: in
 
 **What failed.** Doubting the step only if the sightings prefer a smooth one missed a turn of 0.03 rad, since three bearings hardly tell. Screening a doubtful step again with the wide gate changed nothing.
 
-**Left.** If the robot never drives on, one pose's sightings can't refute such a slip, and it stays in.
+**Left.** If the robot never drives on, one pose's sightings can't refute such a slip, and it mostly stays in. Its pose is now covered, and one tag across a slip is enough (see [false odometry](../false-odometry.md)).
 
 **Cost.** About 1 ms for 400 poses in 2D and 4 ms in 3D, most of it for two fits at a sharp corner. No step of MRCLAM or Victoria Park is even tried. In space, with only two tags across the
 rejected step, the path beyond is in a local frame until something joins it.

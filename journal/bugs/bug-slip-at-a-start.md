@@ -8,6 +8,6 @@
 
 **Fix.** Only a positive excess counts for rejecting a step. For doubting one before a stop either sign still does, as it always has.
 
-**Open.** That slip is now kept, as on 0.4.1: the steps before it differ by more than it does. Neither of the tester's two inputs loses a true step now.
+**Since.** That slip was then kept, as on 0.4.1, because the steps before it differ by more than it does. A median of three finds it now (see [false odometry](../false-odometry.md)). Neither of the tester's two inputs loses a true step now.
 
-**Tests.** `tests/engines/clustered/fleet/test_slips_at_a_start.py`, with an expected failure.
+**Tests.** `tests/engines/clustered/fleet/test_slips_at_a_start.py`.

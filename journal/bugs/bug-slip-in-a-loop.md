@@ -22,7 +22,7 @@ Where screening can't tell which step of a gap slipped, all of them are in doubt
 **What failed.** A fixed limit of 200 on a piece's χ² found over 100 strained pieces in each of Victoria Park and `dlr`, whose odometry is biased, and
 made error bars three times too wide. Their worst piece explains a fifth of the misfit at most, so a piece must explain a third, or be 100 sigmas out.
 
-**Left.** With a slip of many steps the means are still bent, within their error bars.
+**Since.** With a slip of many steps the means were still bent, within their error bars. Now one step of a gross one is rejected (see [false odometry](../false-odometry.md)).
 
 **Cost.** A true leap cuts its piece, and is one more record.
 

@@ -12,10 +12,10 @@ that tests nothing also touched the far side.
 **Fix.** `path/screening/slips.py` puts the mean of its neighbours in place of a leap. If all is then quiet, and was not before, the step is rejected. In the judge, a step that is
 in doubt costs its plain limit.
 
-**Open (K11).** A leap with no tag in view, and nothing beyond it to contradict it, is believed: 4 of 24 such mines had a pose or tag over 30 sigma off.
+**K11, since covered** (see [false odometry](../false-odometry.md)). A leap with no tag in view, and nothing beyond it to contradict it, is believed: 4 of 24 such mines had a pose or tag over 30 sigma off.
 A log with dropped frames has the same steps, and they are true. Rejecting it would cut the rest of the path from the mine's frame, and
 covering it would widen true error bars by a metre. The times of the two poses would tell a dropped frame from a slip, but a chain has no times, and that was not tried.
 
 **Cost.** Two fits for each leap, only where a fit is not quiet.
 
-**Tests.** `tests/engines/clustered/fleet/test_sparse_slips.py`, with an expected failure, and `tests/outliers/test_doubtful_steps.py`.
+**Tests.** `tests/engines/clustered/fleet/test_sparse_slips.py` and `tests/outliers/test_doubtful_steps.py`.

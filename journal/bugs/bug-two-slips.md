@@ -7,7 +7,7 @@
 **Cause.** A leap is three times further from the mean of ten neighbours than any of those is. Each slip was among the other's neighbours. It also went
 into the mean that was tried in the other's place.
 
-**Fix.** The neighbour that is furthest from their median is left out, and no leap is mended from another. Three slips so close still hide each other.
+**Fix.** The neighbour that is furthest from their median is left out, and no leap is mended from another. Three slips so close hide each other from this test, and are found as [a stretch](../false-odometry.md).
 
 **Cost.** A few more true steps go to the judge by themselves where no tag spans them.
 
