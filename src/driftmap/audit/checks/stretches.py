@@ -12,11 +12,11 @@ from driftmap.model.arrays import Bools, Floats
 
 _SAMPLE = 60
 _ONE_PASS = 60  # Poses with sightings, between two sightings of a tag.
-_STRAINED = 25.0  # In χ²: five sigmas.
+_STRAINED = 25.0  # In χ²: five sigmas, of the drift that the priors and surveys show.
 _LEAST_REDUNDANCY = 1e-9
 
 
-def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solution) -> float:
+def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solution, drift: float) -> float:
     """The most that anything could move if another such step were the false one, or one more were.
 
     The error is that of a step which is set aside, or the opening of a loop whose steps are all in use. With
@@ -34,7 +34,7 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
     for row, residual, predicted in predictions(Kind.ODOMETRY, used, solution):
         left, axes = np.linalg.eigh(np.eye(len(residual)) - predicted)
         freed = axes @ (residual @ axes * (left > _LEAST_REDUNDANCY) / np.maximum(left, _LEAST_REDUNDANCY))
-        errors += [np.linalg.solve(used.root[row], freed)] * bool(residual @ freed > _STRAINED)
+        errors += [np.linalg.solve(used.root[row], freed)] * bool(residual @ freed > _STRAINED * drift**2)
     dim = solution.group.dim
     across_m = float(np.linalg.norm(np.ptp(solution.state[1:, :dim], axis=0)))
     sways_m = (np.linalg.norm(x[:dim]) + min(float(np.linalg.norm(x[dim:])), 2.0) * across_m for x in errors)
