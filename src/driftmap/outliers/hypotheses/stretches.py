@@ -77,10 +77,15 @@ def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
     effects = effects.reshape(len(residual), len(series), dof).transpose(1, 0, 2)
     effects[np.abs(effects).max(axis=(1, 2)) < _NO_EFFECT] = 0
     shifts = roots_of(solution, series)[:, :, :dim]
-    return [
-        Strained(series, -np.linalg.pinv(effects, rcond=1e-9) @ residual),
-        Strained(series, -(shifts @ np.linalg.pinv(effects @ shifts, rcond=1e-9)) @ residual),
-    ]
+    best, shifted = np.linalg.pinv(effects, rcond=1e-9), shifts @ np.linalg.pinv(effects @ shifts, rcond=1e-9)
+    held, found = solution.predicted(series[:, None]), []
+    for gives in -best @ residual, -shifted @ residual:
+        # One that a loop holds would strain that loop by more than the opposed claims could save.
+        moves = times(held, gives)
+        found.append(
+            Strained(series, gives * ((moves * (gives - moves)).sum(axis=1) < residual @ residual)[:, None])
+        )
+    return found
 
 
 def errors_of(solution: Solution, doubted: Strained) -> Iterator[tuple[Claim, Floats]]:
@@ -191,6 +196,8 @@ class _Graph(NamedTuple):
             return None
         solution, poses = growth.state.solution, growth.backbone.given.keys.poses
         are_closures = growth.candidates.closure[group].all()
+        if are_closures and growth.exhausted:  # Among so many false ones some agree, and costs are noise.
+            return None
         ends = [poses[node] for node in sides[0].tolist() if are_closures]
         is_spread = ends and max(ends) > (min(ends)[0], min(ends)[1] + _ONE_SPOT)
         for may_go, price, least in (
@@ -199,7 +206,10 @@ class _Graph(NamedTuple):
         ):
             if worth > least and (found := self._parting(self.part[sides], may_go, price == STAND)):
                 cut, series = (self.stretches[some] for some in found)
-                claims, chi2 = growth.candidates.claim[group], float(np.median(growth.state.tests.chi2[group]))
+                claims, chi2 = (
+                    growth.candidates.claim[group],
+                    float(np.median(growth.state.tests.chi2[group])),
+                )
                 scale = chi2 / solution.problem.group.dof if are_closures and price == DRIVE else 1.0
                 stated, doubts = claims[growth.candidates.end[group] >= 0], giving(solution, series, claims)
                 return Rival(cut, series, stated, price, least, doubts, self._unchecked(cut), scale)
