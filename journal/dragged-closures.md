@@ -19,14 +19,18 @@ since their pull is in the cavities already. So the main job looks at little mor
 | late evidence | worst heading before, mrad | after | rounds, of both robots |
 | --- | --- | --- | --- |
 | priors at the owner | 1.34 | 0.07 | 2 |
-| priors at the peer | 0.80 | 0.15 | 2 |
-| loops at the owner | 0.72 | 0.15 | 2 |
-| priors at one, and loops at the other | 0.66 | 0.10 | 4 |
+| priors at the peer | 0.80 | 0.16 | 2 |
+| loops at the owner | 0.72 | 0.14 | 5 |
+| priors at one, and loops at the other | 0.66 | 0.09 | 4 |
 
 Those fleets settle 4 to 6 s later than before.
 
 **What failed.** At first each window of the path wrote the drag of every end in it. Two windows overlapped, disagreed near their edges, and overwrote each other for ever.
 Now an end goes by the window of its nearest pin, and the rounds are limited as those of an ask are.
+
+The drag was at first the pins' moves, less the path's response to all the ends' forces. That fed back through promoted closures, whose real force comes from the solve. Where the path had been issued again in
+other pieces since the ends were made, it grew to 45 mrad, and left a pose 3 mrad off (aimed seed 2254; 0.3 with no drags at all). Holding those forces still gave 0.76.
+Now the pins give each end's believed pose, and the drag is solved for, so that the ends' own chain has the pose there. That gives 0.3, and takes crowds with promoted closures among them from 0.81, 0.67 and 0.47 mrad to 0.05, 0.11 and 0.10.
 
 **Limits.** Both robots must be in reach when the drag is found, or meet afterwards. Between two rounds a robot may say "settled" for a moment; it was then within 0.2 mrad.
 

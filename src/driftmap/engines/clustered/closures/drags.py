@@ -3,9 +3,9 @@
 Two ends agree a force given the tags alone. A prior, a loop or raw path may then drag a pin off the place
 that the tags and the closures give it. The poses around it follow, and so must their closures' other ends.
 
-Only a solve of the map shows that, so a robot looks once it has solved at rest. With r the pins' moves, and Σ
-the poses' covariance given the tags, an end is dragged by Σₑₚ Σₚₚ⁻¹ r. The end keeps that, and restates its
-cavity. Its force then changes, and so may the pins, so the rounds go on until no peer would feel one.
+Only a solve of the map shows that, so a robot looks once it has solved at rest. The pins tell where the
+belief has each end's pose. An end's *drag* is what the closures' forces there leave unexplained. The end
+keeps it, and restates its cavity. The pins may then move, so rounds go on until no peer would feel one.
 """
 
 from bisect import bisect_right
@@ -16,17 +16,18 @@ import numpy as np
 from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.asking import MOST_ROUNDS
-from driftmap.engines.clustered.closures.cavities import Vector
-from driftmap.engines.clustered.closures.ends import Ends, clusters
+from driftmap.engines.clustered.closures.cavities import Matrix, Vector, cavities
+from driftmap.engines.clustered.closures.ends import Ends, Rows, clusters, numbers_of
 from driftmap.engines.clustered.closures.forces import forces_on, standing, turns_of
 from driftmap.engines.clustered.closures.messages import MOST_RESHAPING_M
 from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.contract import Believed
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Joint, UnanswerableError
 
 # In the tolerances of a restatement: a quarter of what is promised, since every robot must then solve again.
 _FELT = 5.0
+_LOOSE = 1e3  # A sigma.
 
 Locate = Callable[[Sequence[int], Sequence[int]], Joint]  # Landmarks and own poses, in one frame.
 
@@ -76,16 +77,33 @@ class Drags:
         if not (len(pins) and bears[at].any()) or (moves := _moves(free, pins, locate)) is None:
             return False
         places = free.poses.searchsorted(pins)
-        moves -= free.response(rows["pose"][inside], forces_on(free.group, rows, pulls)[inside])[places]
+        # A promoted closure's force is in the pins' moves already.
+        loads = rows["pose"][inside & bears], forces_on(free.group, rows, pulls)[inside & bears]
+        pushed = free.response(*loads)
         across = np.concatenate([free.covariances_with(pin) for pin in pins.tolist()], axis=2)
-        drags = across @ np.linalg.solve(across[places].reshape(moves.size, -1), moves.ravel())
-        drags = turns_of(free.group, rows[at]) @ drags[free.poses.searchsorted(rows["pose"][at]), :, None]
+        held = np.linalg.solve(across[places].reshape(moves.size, -1), (moves - pushed[places]).ravel())
+        believed_at = (pushed + across @ held)[free.poses.searchsorted(rows["pose"][at]), :, None]
         before = run.cavities().drifts
-        rows["vectors"][at, Vector.DRAG] = drags[..., 0]
+        rows["vectors"][at, Vector.DRAG] = _drags(
+            rows, pulls, at, turns_of(free.group, rows[at]) @ believed_at
+        )
         found = run.cavities()
         if is_felt := bool((found.drifts - before)[bears].max() > _FELT):
             self._ends.store(run, found)
         return is_felt
+
+
+def _drags(rows: Rows, pulls: Bools, at: Ints, places: Floats) -> Floats:
+    """Those with which the cavities and the closures put those ends at those places."""
+    matrices, vectors = numbers_of(rows)
+    forces, roots = cavities(matrices, vectors, pulls)[2], matrices[at[pulls[at]], Matrix.HEARD]
+    gaps = vectors[at, Vector.GAP] + vectors[at, Vector.HEARD] - places
+    forces[at[pulls[at]]] = np.linalg.solve(roots @ roots.mT, gaps[pulls[at]])
+    # A very loose message from very far off is a plain force.
+    matrices[:, Matrix.HEARD], vectors[:] = _LOOSE * np.eye(matrices.shape[-1]), 0
+    vectors[:, Vector.GAP] = _LOOSE**2 * forces
+    means, roots, _ = cavities(matrices, vectors, pulls)
+    return (places - (means + roots @ roots.mT @ forces)[at])[..., 0]
 
 
 def _moves(free: Window, pins: Ints, locate: Locate) -> Floats | None:
