@@ -2,7 +2,7 @@
 
 A *stretch* is a piece with no landmarks, so that nothing has tested its steps. To the rest of the graph,
 doing without any one of them is the same as doing without all. A *stand* is a stretch that says that its
-robot stood still, as it does in a lift. Any number of stands may be one mistake, since they share the lift.
+robot stood still, as it does in a lift. Stands at one place are one mistake, since they share the lift.
 """
 
 from collections.abc import Iterator
@@ -17,7 +17,7 @@ from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.solution import Solution
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, FOLLOWER, STEP, TIE, prices
+from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, FOLLOWER, RUN_M, STEP, TIE, prices
 from driftmap.outliers.gating.growth import Growth
 from driftmap.outliers.gating.strain import Strained, freed_of, strained
 from driftmap.outliers.structure import forest
@@ -27,6 +27,7 @@ STAND, DRIVE = STEP, 2 * ANCHOR + TIE / 2
 MOST_UNDERSTATED = 1000.0  # How many times the stated variance a path may have.
 _TWO_CLOSURES = CLOSURE + FOLLOWER / 2  # Less than they cost, and more than one does.
 _ONE_SPOT = 32  # Poses within which agreeing closures may be one mistake.
+_CREEP_M = 0.02  # The most that a stand shows in a step, however wide its noise.
 _NEIGHBOURS = 8
 _ALIKE = 0.25  # Of their size: by how much two errors that agree may differ.
 _RIGID = 0.01  # Of the distance between two surveys: by how much the path may drift besides.
@@ -66,7 +67,7 @@ def rivals_of(growth: Growth) -> list[Rival]:
     part = forest.joined(np.arange(problem.node_count), hubs[is_tie], problem.end_node[is_tie])
     links = part[np.stack([problem.anchor[stretches], problem.end_node[ends]])]
     graph = _Graph(growth, part, stretches, links, _are_stands(growth, ends))
-    return [*graph.in_loops(), *filter(None, (graph.against(*group) for group in _agreeing(growth)))]
+    return [*graph.in_loops(), *graph.against_all()]
 
 
 def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
@@ -101,16 +102,14 @@ def roots_of(solution: Solution, stretches: Ints) -> Floats:
 
 
 def _are_stands(growth: Growth, ends: Ints) -> Bools:
-    """Whether each has moved by less than a sigma a step."""
+    """Whether each has crept, by less than a sigma a step. In a loose pose graph a stride is less too."""
     given, group = growth.backbone.given, growth.problem.group
     moves = group.difference(group.identity(), growth.backbone.ends.value[ends])
-    squares = ((roots_of(growth.state.solution, given.end_claim[ends]) @ moves[..., None]) ** 2).sum(
-        axis=(1, 2)
-    )
+    squares = (times(roots_of(growth.state.solution, given.end_claim[ends]), moves) ** 2).sum(axis=1)
     ids = np.array([pose for _, pose in given.keys.poses])
-    return squares < gate(group.dof, 0.02) + np.abs(
-        ids[given.end_node[ends]] - ids[growth.backbone.ends.anchor[ends]]
-    )
+    steps = np.abs(ids[given.end_node[ends]] - ids[growth.backbone.ends.anchor[ends]])
+    creeps = np.linalg.norm(moves[:, : group.dim], axis=1) < _CREEP_M * steps
+    return creeps & (squares < gate(group.dof, 0.02) + steps)
 
 
 def _agreeing(growth: Growth) -> Iterator[tuple[Ints, Ints]]:
@@ -182,11 +181,20 @@ class _Graph(NamedTuple):
                     cut if price == STAND else cut[:1],
                     claims[chosen],
                     _NONE,
-                    price,
+                    price * (self._places(cut) if price == STAND else 1),
                     -np.inf,
                     doubts,
                     self._unchecked(cut),
                 )
+
+    def against_all(self) -> list[Rival]:
+        """False closures come in runs. So a run counts only if it is over twice any that stays false."""
+        closure = self.growth.candidates.closure
+        found = [(group, self.against(group, sides)) for group, sides in _agreeing(self.growth)]
+        explained = np.concatenate([_NONE, *(group for group, rival in found if rival)])
+        false = (np.setdiff1d(group[closure[group]], explained) for group, _ in found)
+        most = 2 * max(map(len, false), default=0)
+        return [rival for group, rival in found if rival and (len(group) > most or not closure[group].all())]
 
     def against(self, group: Ints, sides: Ints) -> Rival | None:
         """Any stands, or else the one stretch, without which those candidates would lie between two parts."""
@@ -206,6 +214,10 @@ class _Graph(NamedTuple):
         ):
             if worth > least and (found := self._parting(self.part[sides], may_go, price == STAND)):
                 cut, series = (self.stretches[some] for some in found)
+                if price == STAND and (places := self._places(cut)) > 1:
+                    price, least = places * STAND, (places - 1) * ANCHOR + TIE
+                if not worth > least:
+                    continue
                 claims, chi2 = (
                     growth.candidates.claim[group],
                     float(np.median(growth.state.tests.chi2[group])),
@@ -214,6 +226,12 @@ class _Graph(NamedTuple):
                 stated, doubts = claims[growth.candidates.end[group] >= 0], giving(solution, series, claims)
                 return Rival(cut, series, stated, price, least, doubts, self._unchecked(cut), scale)
         return None
+
+    def _places(self, stands: Ints) -> int:
+        solution = self.growth.state.solution
+        points = solution.values[solution.problem.anchor[stands], : solution.problem.group.dim]
+        pairs = KDTree(points).query_pairs(RUN_M, output_type="ndarray")
+        return len(np.unique(forest.joined(np.arange(len(stands)), *pairs.T)))
 
     def _unchecked(self, cut: Ints) -> Ints:
         owners = ints(self.growth.backbone.given.claims[at].name[0] for at in self.stretches.tolist())
