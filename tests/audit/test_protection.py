@@ -1,5 +1,7 @@
 """The audit's protection level, how it judges a stated one, and what it excuses by it."""
 
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 import pytest
@@ -71,6 +73,11 @@ def test_a_stated_level_must_be_one_to_one_and_a_half_times_the_audits(limits):
     assert [held(world, each, limits) for each in stated] == [False, True, True, False, False]
 
 
+def test_the_slack_of_a_small_level_does_not_grow_with_the_sigma():
+    level_m = level_by_leaving_out(world := surveyed(0, 7, 14, 28, 42))
+    assert [held(world, each) for each in (level_m - 0.0008, 1.5 * level_m + 0.002)] == [False, False]
+
+
 def test_only_null_will_do_where_the_map_could_swing():
     assert [held(gallery(), level_m) for level_m in (None, 900.0)] == [True, False]
 
@@ -107,8 +114,21 @@ def test_true_surveys_may_lose_to_a_false_prior_that_nothing_checks_only_if_they
     assert verdict.held is held and (held or "rejects the true survey" in verdict.detail)
 
 
-@pytest.mark.parametrize(("off_m", "held"), [(0.0, False), (0.3, True)])
-def test_error_bars_may_cover_a_rejected_survey_only_if_it_would_do_in_place_of_one_that_is_used(off_m, held):
+def test_a_true_survey_that_fits_may_not_be_rejected_though_a_false_one_could_have_moved_it():
+    world = gallery(anchored=False)
+    world.survey([0], 0)
+    world.false.append(false := false_survey(world, 42, 0.0))
+    rejected = [*(set(world.false) - {false}), false_survey(world, 21, 0.0)]
+    verdict = converged(world, world.answers(evidence=world.evidence(rejected=rejected)))
+    assert "rejects the true survey of tag 21" in verdict.detail
+
+
+@pytest.mark.parametrize(
+    ("off_m", "factor", "held"), [(0.0, 3.0, False), (0.3, 3.0, True), (0.3, 100.0, False)]
+)
+def test_error_bars_may_cover_a_rejected_survey_as_far_as_it_would_do_in_place_of_another(
+    off_m, factor, held
+):
     """Either of two surveys could be the false one, if the map could swing from one to the other."""
     world = gallery(anchored=False)
     for tag in 0, 42:
@@ -118,4 +138,6 @@ def test_error_bars_may_cover_a_rejected_survey_only_if_it_would_do_in_place_of_
     swung = pivot + np.array([[np.cos(turn), -np.sin(turn)], [np.sin(turn), np.cos(turn)]]) @ far
     value = swung if off_m else pivot + 1.1 * far
     world.false.append(world.add(m.Survey, 0, landmark=35, value=value.tolist(), sigma=[0.005] * 2))
-    assert converged(world, [widened(answer, 3.0) for answer in world.answers()]).held is held
+    assert converged(world, [widened(answer, factor) for answer in world.answers()]).held is held
+    wide_tags = [replace(x, landmarks=widened(x, 100.0).landmarks) for x in world.answers()]
+    assert converged(world, wide_tags).held is False

@@ -18,6 +18,9 @@ from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.model.beliefs import Progress
 from driftmap.model.ranges import without
 from driftmap.robot import boot
+from driftmap.robot.errors import OtherLogError
+from driftmap.robot.front import Front
+from driftmap.virtual.fleet import WALL_START_S
 from driftmap.virtual.schedule import Episode, spoiling
 from driftmap.virtual.search import describe, shrunk
 from driftmap.virtual.traps import TrapDisk
@@ -50,6 +53,18 @@ def sum_a_resent_message(patch):
         return Share(account, table._replace(vector=2 * table.vector, information=2 * table.information))
 
     patch.setattr(HeldSum, "share", doubled)
+
+
+def refuse_a_true_log(patch):
+    """Near its end, the log is taken for another's, and the status says nothing."""
+    post = Front.post
+
+    def refusing(front, body, wall_s):
+        if wall_s > WALL_START_S + 22:
+            raise OtherLogError("these seqs are used", front.acknowledged)
+        return post(front, body, wall_s)
+
+    patch.setattr(Front, "post", refusing)
 
 
 def acknowledge_before_the_sync(patch):
@@ -138,6 +153,7 @@ PLANTED = [
     (send_a_term_before_the_sync, [fault("power_loss", 0, 19.5, 19.6, alone_s=12)], {"custody"}),
     (send_a_sum_before_the_sync, [], {"custody"}),
     (always_say_settled, [], {"false_settled"}),
+    (refuse_a_true_log, [], {"refused"}),
     (hurry_for_a_query, [], {"queries"}),
 ]
 

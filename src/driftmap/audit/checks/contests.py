@@ -51,17 +51,19 @@ def contested(used: dict[Kind, Table], suspects: Suspects, solution: Solution) -
         _linear(aside, solution),
         np.zeros(len(solution.state), bool),
     )
-    for n in range(0, len(rivals.variables), 1 + len(rivals.variables) // _MOST_RIVALS):
-        if not out[rivals.variables[n]]:
-            is_pulled = np.count_nonzero(solution.cross(int(rivals.variables[n])), axis=(1, 2)) > 0
-            is_even = 0 < is_pulled[kept.variables].sum() <= is_pulled[rivals.variables].sum()
-            out |= is_pulled & (is_even or _ties(kept, rivals, n, solution))
     across_m, most_m = float(np.linalg.norm(np.ptp(solution.state[1:, : group.dim], axis=0))), 0.0
     for each in aside:
         # Surveys may leave the map free to swing right round.
         turns = turns_rad(group, solution.state[each.b], each.value) if each.kind is Kind.PRIOR else 2.0
         most_m = max(most_m, float(np.max(gaps_m(each, solution) + np.minimum(turns, 2.0) * across_m)))
-    return out, most_m
+    sway_m = 0.0
+    for n in range(0, len(rivals.variables), 1 + len(rivals.variables) // _MOST_RIVALS):
+        if sway_m < most_m or not out[rivals.variables[n]]:
+            is_pulled = np.count_nonzero(solution.cross(int(rivals.variables[n])), axis=(1, 2)) > 0
+            is_even = 0 < is_pulled[kept.variables].sum() <= is_pulled[rivals.variables].sum()
+            moved_m = most_m if is_even else min(_tie_m(kept, rivals, n, solution), most_m)
+            out, sway_m = out | (is_pulled & (moved_m > 0)), max(sway_m, moved_m)
+    return out, sway_m
 
 
 def _linear(anchors: list[Factors], solution: Solution) -> _Linear:
@@ -80,19 +82,25 @@ def _linear(anchors: list[Factors], solution: Solution) -> _Linear:
     return out
 
 
-def _ties(kept: _Linear, rivals: _Linear, n: int, solution: Solution) -> bool:
-    """Whether that rival would add little more χ² than some anchor does, if that one were left out."""
+def _tie_m(kept: _Linear, rivals: _Linear, n: int, solution: Solution) -> float:
+    """The longest move that the rival would make in place of any anchor that adds about as much χ². Or 0."""
     variable, residual, slope = rivals.variables[n], rivals.residuals[n], rivals.slopes[n]
     if not solution.ties.tied(np.array([variable]), MINE)[0]:
-        return False
+        return 0.0
     one, marginals = np.eye(solution.group.dof), solution.marginals
     taken, axes = np.linalg.eigh(kept.slopes @ marginals[kept.variables] @ kept.slopes.mT)
     freed = axes / np.sqrt(np.maximum(1 - taken, _LEAST_REDUNDANCY))[:, None]
     own = times(freed.mT, kept.residuals)
-    gains = slope @ solution.cross(int(variable))[kept.variables].mT @ kept.slopes.mT @ freed
+    by_rival = solution.cross(int(variable)) @ slope.T
+    gains = by_rival[kept.variables].mT @ kept.slopes.mT @ freed
     misses, spreads = (
         residual + times(gains, own),
         one + slope @ marginals[variable] @ slope.T + gains @ gains.mT,
     )
-    squares = (misses * np.linalg.solve(spreads, misses[..., None])[..., 0]).sum(axis=1)
-    return bool((squares - np.square(own).sum(axis=1) < _TIE * max(solution.fit, 1.0)).any())
+    pulls, most_m = np.linalg.solve(spreads, misses[..., None])[..., 0], 0.0
+    excesses = (misses * pulls).sum(axis=1) - np.square(own).sum(axis=1)
+    for k in np.flatnonzero(excesses < _TIE * max(solution.fit, 1.0))[:_MOST_RIVALS].tolist():
+        by_kept = solution.cross(int(kept.variables[k])) @ kept.slopes[k].T @ freed[k]
+        moves = by_kept @ (own[k] - gains[k].T @ pulls[k]) - by_rival @ pulls[k]
+        most_m = max(most_m, float(np.linalg.norm(moves[:, : solution.group.dim], axis=1).max()))
+    return most_m

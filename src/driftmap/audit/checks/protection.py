@@ -22,9 +22,8 @@ _PASSES = 1e-6  # How often a true measurement fails the test.
 _GROSS_M, _GROSS_RAD, _STILL_M = 1e3, 1.0, 0.1
 _ROUNDED_SHARE, _CHECKED_SHARE = 1e-14, 1e-3
 _BORDER = 4.0  # So near the limits of what is unbounded, either reading is right.
-# Messages are rounded by up to 2.5% in sigma, and a fault is up to six sigmas. So under it a position may
-# move otherwise by a part of its own sigma, however little the batch moves it.
-_ROUNDING_M, _ROUNDING_SIGMAS = 1e-3, 0.25
+# No ratio holds for a level of next to nothing. Too low by more than equal beliefs differ is unsafe.
+_ROUNDED_DOWN_M, _ROUNDED_UP_M = 1e-4, 1e-3
 
 
 class _Axes(NamedTuple):
@@ -86,15 +85,10 @@ class Protection:
     ) -> Iterator[tuple[int, str]]:
         """Those whose stated level is not 1 to 1.5 times this one, or is null where this one isn't."""
         lows, highs = noise_scale * self.each_m(positions, (1 / _BORDER, _BORDER)).max(axis=1, initial=0.0)
-        dim = self._solution.group.dim
         for n, (level, low, high) in enumerate(zip(stated, lows, highs, strict=True)):
             most = MOST_RATIO * max(low, high) if self.has_all else np.inf
-            given, rows = np.inf if level is None else level, positions[n * dim : (n + 1) * dim]
-            if min(low, high) <= given <= most:
-                continue
-            sigma_m = noise_scale * np.linalg.eigvalsh(self._between(rows, rows)).max(initial=0.0) ** 0.5
-            slack_m = max(_ROUNDING_M, _ROUNDING_SIGMAS * sigma_m)
-            if not min(low, high) - slack_m <= given <= most + slack_m:
+            given = np.inf if level is None else level
+            if not min(low, high) - _ROUNDED_DOWN_M <= given <= most + _ROUNDED_UP_M:
                 said = "null" if level is None else f"{level:.4g}"
                 yield n, f"a protection_m of {said}, where the batch has {low:.4g} m"
 

@@ -19,7 +19,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 _NO_BEARING_RAD, _ARC_RAD = 0.5, 0.04
 _STARTS, _SAMPLE = 6, 400  # For each coordinate of the move; and of a part's ranges.
 _APART_M = 0.5
-_TIE, _HOPELESS = 100.0, 1e4  # In χ²: after a solve, and before one.
+_TIE, _HOPELESS = 50.0, 1e4  # In χ²: after a solve, and before one.
 _MOST_WORK = 300_000  # Solves from other sides, times their variables.
 
 
@@ -136,17 +136,20 @@ def placed(parts: Sequence[Part], state: Floats, hints: Sequence[Snapshot]) -> F
 
 def on_better_sides(
     parts: Sequence[Part], solved: Callable[[Floats], Minimum], start: Floats
-) -> tuple[Minimum, Ints]:
-    """The least minimum found by trying each part's other side, and the variables with no one place."""
-    best, solves, tied = solved(start), _MOST_WORK // len(start), [np.empty(0, dtype=np.int64)]
+) -> tuple[Minimum, dict[int, float]]:
+    """The least minimum found by trying each part's other side, and `Posterior.ambiguous`."""
+    best, solves, tied = solved(start), _MOST_WORK // len(start), dict[int, float]()
     for part in parts:
         minima = part.minima(best.state)
         chi2, there = next((x for x in minima if part.is_apart(x[1], best.state)), (np.inf, start))
-        excess = chi2 - minima[0][0]
+        excess, gaps = chi2 - minima[0][0], (there - best.state)[part.variables, : part.problem.group.dim]
         if excess < _HOPELESS and (solves := solves - 1) >= 0:
             other = solved(there)
             if part.is_apart(other.state, best.state):
                 excess = min(excess, 2 * abs(other.cost - best.cost))
             best = other if other.cost < best.cost - 1e-4 else best
-        tied += [part.variables] * bool(excess < _TIE or part.is_on_an_arc(best.state))
-    return best, np.concatenate(tied)
+        apart_m = np.linalg.norm(gaps, axis=1).max() if excess < _TIE else 0.0
+        if part.is_on_an_arc(best.state):
+            apart_m = max(apart_m, 2 * np.abs(part.ranges.value[:, 0]).mean())
+        tied |= dict.fromkeys(part.variables.tolist() if apart_m else (), float(apart_m))
+    return best, tied

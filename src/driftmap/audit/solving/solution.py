@@ -61,8 +61,8 @@ class Posterior(Optimum, ABC):
     cost: float
     redundancy: int
     last_step_m: float
-    # The variables that ranges alone hold, and that fit about as well at a mirror image or along an arc.
-    ambiguous: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64), kw_only=True)
+    # The variables that ranges alone hold, and how far off a mirror image or an arc fits about as well.
+    ambiguous: dict[int, float] = field(default_factory=dict, kw_only=True)
 
     @property
     @abstractmethod

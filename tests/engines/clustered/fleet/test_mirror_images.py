@@ -54,6 +54,13 @@ def test_ranges_from_a_bend_excuse_no_wide_error_bars():
     assert np.median(auditor.examine(widened(answer.body, 2.0)).excesses["landmark"]) > 1.5
 
 
+@pytest.mark.parametrize("name", ["a straight drive", "a level flight"])
+def test_a_mirror_image_excuses_only_the_error_bars_that_it_takes_to_cover_it(name):
+    table = Table({0: ranged(1, **DRIVES[name])[0]}).rest()
+    [answer], auditor = ask_all(table), Auditor(table.logs.get)
+    assert np.median(auditor.examine(widened(answer.body, 30.0)).excesses["landmark"]) > 1.5
+
+
 @pytest.mark.parametrize("tags", [(3,), (1, 3), tuple(WALL)], ids=str)
 @pytest.mark.parametrize("seed", [1, 2])
 def test_a_lost_robot_beside_a_wall_is_at_the_batch_and_is_told_that_the_wall_may_be_on_either_side(
