@@ -89,7 +89,7 @@ def true_anchors(
 
 
 def _reached(kind: Kind, anchors: Table, solution: Solution, false: Protection) -> Bools:
-    """By false anchor, and by one of these: whether the solution misfits it, and by no more than the level."""
+    """By false anchor, and by one of these: whether the solution misfits it, but within the level."""
     factors = factors_of(kind, anchors, solution.variables, solution.centre)
     misses_m, [levels_m] = gaps_m(factors, solution), false.each_m(false.positions(factors.b.clip(0), MINE))
     reached: Bools = np.isfinite(misses_m) & (misses_m <= MOST_RATIO * levels_m)
