@@ -59,19 +59,23 @@ def wholesale(suspects: Suspects, solution: Solution, has_truth: bool, disputed:
 
 
 def true_anchors(
-    suspects: Suspects, solution: Solution, truth: Truth | None, disputed: Ints, false: Protection
+    suspects: Suspects, solution: Solution, truth: Truth | None, disputed: Ints, false: Protection, steps: Protection
 ) -> Iterator[str]:
     """Rejected surveys and priors that agree with the truth or, where that is unknown, with the solution.
 
     The map rests on so few that none may go, even if biased odometry disagrees with it. There is no telling
-    only where the `false` anchors in use could have moved the map that far, and are no fewer.
+    only where the `false` anchors in use could have moved the map that far, and are no fewer. False `steps`
+    that no tag spans count as one such anchor.
     """
     tables = {
         kind: once(kind, table.where(~np.isin(table.target, disputed) | (kind is Kind.PRIOR)))
         for kind in ANCHORS
         if (table := suspects.good_aside.get(kind))
     }
-    reached = {kind: _reached(kind, table, solution, false) for kind, table in tables.items()}
+    reached = {
+        kind: np.vstack([_reached(kind, x, solution, false), _reached(kind, x, solution, steps).any(axis=0)])
+        for kind, x in tables.items()
+    }
     losers = sum(each.sum(axis=1) for each in reached.values())  # By false anchor.
     for kind, aside in tables.items():
         winners, lost = reached[kind].sum(axis=0), (reached[kind].T * losers).max(axis=1, initial=0)

@@ -5,6 +5,7 @@ from collections.abc import Collection
 import numpy as np
 
 from driftmap.audit.checks.residuals import predictions, testable
+from driftmap.audit.solving.problem import pooled
 from driftmap.audit.solving.solution import Solution
 from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import ANCHORS, SIGHTINGS, Kind, Log, Table
@@ -27,26 +28,27 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
         return 0.0
     is_aside = _among(blind, suspects.good_aside) | _among(blind, suspects.false_aside)
     aside, used = [(Kind.ODOMETRY, blind.where(is_aside))], blind.where(~is_aside)
-    if keeps_false_steps(logs, suspects):
+    if false_steps(logs, suspects):
         aside += [(kind, x) for kind, x in suspects.good_aside.items() if kind in (*ANCHORS, Kind.CLOSURE)]
     errors = [error for kind, table in aside for error in _errors(kind, table, solution)]
     used = used.where(np.linspace(0, len(used) - 1, min(_SAMPLE, len(used))).astype(np.int64))
+    # Where all the noise is understated, a strain must stand out from the rest, or be half of it all.
+    least = max(_STRAINED * drift**2, min(_STRAINED * solution.fit, solution.cost))
     for row, residual, predicted in predictions(Kind.ODOMETRY, used, solution):
         left, axes = np.linalg.eigh(np.eye(len(residual)) - predicted)
         freed = axes @ (residual @ axes * (left > _LEAST_REDUNDANCY) / np.maximum(left, _LEAST_REDUNDANCY))
-        errors += [np.linalg.solve(used.root[row], freed)] * bool(residual @ freed > _STRAINED * drift**2)
+        errors += [np.linalg.solve(used.root[row], freed)] * bool(residual @ freed > least)
     dim = solution.group.dim
     across_m = float(np.linalg.norm(np.ptp(solution.state[1:, :dim], axis=0)))
     sways_m = (np.linalg.norm(x[:dim]) + min(float(np.linalg.norm(x[dim:])), 2.0) * across_m for x in errors)
     return float(max(sways_m, default=0.0))
 
 
-def keeps_false_steps(logs: Collection[Log], suspects: Suspects) -> bool:
-    """By the truth, and where no tag spans them."""
-    owners = (log for log in logs if Kind.ODOMETRY in suspects.false_kept and Kind.ODOMETRY in log.tables)
-    return any(
-        (_among(log.tables[Kind.ODOMETRY], suspects.false_kept) & _unspanned(log)).any() for log in owners
-    )
+def false_steps(logs: Collection[Log], suspects: Suspects) -> dict[Kind, Table]:
+    """Those in use, by the truth, that no tag spans."""
+    owners = [log for log in logs if Kind.ODOMETRY in suspects.false_kept and Kind.ODOMETRY in log.tables]
+    steps = (log.tables[Kind.ODOMETRY].where(_unspanned(log)) for log in owners)
+    return pooled([{Kind.ODOMETRY: kept} for x in steps if (kept := x.where(_among(x, suspects.false_kept)))])
 
 
 def _unspanned(log: Log) -> Bools:
