@@ -59,7 +59,12 @@ def wholesale(suspects: Suspects, solution: Solution, has_truth: bool, disputed:
 
 
 def true_anchors(
-    suspects: Suspects, solution: Solution, truth: Truth | None, disputed: Ints, false: Protection, steps: Protection
+    suspects: Suspects,
+    solution: Solution,
+    truth: Truth | None,
+    disputed: Ints,
+    false: Protection,
+    steps: Protection,
 ) -> Iterator[str]:
     """Rejected surveys and priors that agree with the truth or, where that is unknown, with the solution.
 
