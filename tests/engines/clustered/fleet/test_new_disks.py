@@ -362,3 +362,50 @@ def test_what_a_second_life_replaced_stays_unused_across_a_restart():
     table.rest().heal()
     disk = table.rest().hosts[1].disk
     assert any(key.startswith(b"spared") for key in disk.notes()) and not disk.archive.replaced
+
+
+def test_a_longer_new_drive_does_not_come_back_as_the_fuller_telling():
+    table = Table({0: (first := drive(100, 1)), 1: [], NEW_ID: []}).rest()
+    table.isolate(0)
+    table.logs[0] = later(drive(700, 5), table.now_s)  # From the same dock.
+    table.wipe(0)
+    table.restart(0)
+    table.rest().heal()
+    table.run_for(20.0)
+    table.kill(0)
+    table.logs[0] = first
+    table.rest().assert_exact()
+
+
+def with_its_first_disk_again():
+    """Robot 0 was tried with a new one meanwhile, beside robot 2. Its peers have cast out that drive."""
+    table = Table({0: (first := drive(700, 1)), 1: drive(300, 2, 20.0), 2: [], NEW_ID: []})
+    table.kill(2)
+    table.rest().kill(0)
+    disk, table.logs[0] = table.backup(0), later(drive(100, 5, 30.0), table.now_s)
+    table.partition([0, 2])
+    table.wipe(0)
+    table.restart(2)
+    table.restart(0)
+    table.run_for(20.0)
+    table.kill(0)
+    table.heal()
+    table.run_for(15.0)
+    second, table.logs[0] = table.logs[0], first
+    table.restore(0, disk)
+    table.restart(0)
+    table.run_for(20.0)
+    return table, second
+
+
+def test_a_drive_that_has_yielded_counts_only_under_its_new_id():
+    table, second = with_its_first_disk_again()
+    table.rename(0, NEW_ID)
+    table.logs[0], table.logs[NEW_ID] = second, table.logs[0]
+    table.restart(NEW_ID)
+    table.rest().assert_exact()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running robot yields even to an outcast")
+def test_the_first_disk_keeps_its_id_when_it_is_put_back():
+    assert with_its_first_disk_again()[0].status(0).settled
