@@ -60,6 +60,8 @@ the stretches are covered too, since one loop can't tell the two apart. That is 
 - Covering a pose as its nearest variable is covered. At a lift both sides of the conflict are at one spot, and poses were 74 to 245 sigma off. A pose now takes the cover of the variables that it hangs from. At the same time a stand began to lose its tie with a prior, so we don't know what each gained alone.
 - Where the tags beyond are seen one sighting at a time, the surveys hold them, the sightings fail, and the surveys are then barred. No failure was left to propose from, so the proposals of that pass are kept.
 - A blind stretch can be issued before the tag that spans it comes back into view. Then only its last step is in doubt, and the poses before were 12 to 116 sigma off. Their owner now covers them.
+- Every stand in line gave way, even another robot's that a loop held tight. It had to move 800 m to mend 1 m, and the mean sigma was 92 m. One that would strain its loop by more than it saves is now left out (0.1 m).
+- Among the 1,671 failed closures of the MIT tunnels some agree by chance, and two more selections took a belief from 2.0 to 10.6 s. Closures now propose nothing where no gap parts true from false (2.9 s).
 
 ## The cost in clean mines
 
@@ -86,4 +88,5 @@ Such path was raw already, and closures pin it. A robot that parks in view of ta
   odd if it is beyond both its neighbours, and the smooth step has to win by odds of 1,000 to 1. Of 20 skids in a last step, 5 are rejected (none before).
 - **A doubtful step that nothing checks is covered,** if it outruns the path beside it by half. That took the pose of those skids from 1 covered in 20 to all, and covers the tags beyond a leap with none in view.
   Covering every doubtful step failed: a path's first step looks like a leap when it is only a change of speed (seeds 100744 and 1001), and two public sets gained a conflict.
+  A true sharp stop just before a pause was still doubted and covered (`second-lives`, seed 214). A step that is like the three after it is no longer taken for a skid.
 - **A doubtful step lost its tie with a survey.** The twin world that we had argued for in seed 12000295 didn't exist: two true sightings were rejected as well, and the slip was better by a χ² of 1,195. The one cost has since replaced that rule.
