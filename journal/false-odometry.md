@@ -30,7 +30,7 @@ What failed: choosing the best among the stretches with a *large* offset. Under 
 is chosen, and it is dropped if its offset is small; and a wrong radius gets its turn first.
 
 Leaps and small spikes had a test each. They are one now, which tries each odd step given the others, so that two don't hide each other, and needs one tag across and not two.
-On MRCLAM's five logs the first version rejected no step (one before), in the same time.
+On MRCLAM's five logs the linear search alone rejected no step (one before), in the same time. With the fits it rejects 24 of 22,280, which we haven't checked against the truth, and takes 28 s for 19.
 
 ## With no tag across: the judge does without one step
 
@@ -80,6 +80,8 @@ Such path was raw already, and closures pin it. A robot that parks in view of ta
 
 - A smooth error of under about ten sigmas passes screening's wide gate: wheels that spin for 15 cm leave poses 7 or 8 sigma off.
 - Odometry that understates its noise among tags hardly shows in the residuals, which are the sightings'. At a tenth, poses are 13 sigma off, and nothing is rejected. It needs a variance for the steps alone, on the wire and in the audit.
+- A false stretch that begins unseen and is not a stand, and that tags refute only at its end, leaves its unseen poses uncovered (reasoned). One of 36 fresh `dead-odometry` schedules (1010) keeps false steps, in a turn with one tag in view.
+- Victoria Park, whose odometry is biased, lists a conflict over two stretches.
 - A short moving stretch whose error a loop absorbs is believed, as any error is that drift explains: 1 m in a lap of 125 m gave 16 sigma.
 
 ## Single slips, just before this
@@ -88,5 +90,6 @@ Such path was raw already, and closures pin it. A robot that parks in view of ta
   odd if it is beyond both its neighbours, and the smooth step has to win by odds of 1,000 to 1. Of 20 skids in a last step, 5 are rejected (none before).
 - **A doubtful step that nothing checks is covered,** if it outruns the path beside it by half. That took the pose of those skids from 1 covered in 20 to all, and covers the tags beyond a leap with none in view.
   Covering every doubtful step failed: a path's first step looks like a leap when it is only a change of speed (seeds 100744 and 1001), and two public sets gained a conflict.
-  A true sharp stop just before a pause was still doubted and covered (`second-lives`, seed 214). A step that is like the three after it is no longer taken for a skid.
+  A true sharp stop just before a pause was still doubted and covered (`second-lives`, seed 214). So was a step in the middle of one (seed 9104156). A skid now has to be beyond both its neighbours.
+  And between two summed paths, whose pace the judge doesn't know, every doubtful step seemed to outrun them (seed 9104365); it no longer counts.
 - **A doubtful step lost its tie with a survey.** The twin world that we had argued for in seed 12000295 didn't exist: two true sightings were rejected as well, and the slip was better by a χ² of 1,195. The one cost has since replaced that rule.
