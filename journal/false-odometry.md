@@ -13,7 +13,7 @@ Five made-up drives from a tester's list ended "settled" and wrong, with no conf
 | odometry states a tenth of its noise, against 12 closures | the closures rejected; 20 sigma | the closures kept; 1 sigma |
 
 There were two causes. Screening knew only one false step at a time, so a stretch looked like many false sightings, or a moving tag. And the judge never tested a
-piece, so whatever disagreed with one lost. `tests/engines/clustered/fleet/rides.py` draws other drives of the kind. At first 24 of 64 had a pose or tag over 6 sigma off.
+piece, so whatever disagreed with one lost. `tests/engines/clustered/fleet/rides.py` draws other drives of the kind. At first 24 of 64 had a pose or tag over 6 sigma off, by up to 504. At the end 4 of 56 fresh ones did, by up to 13.
 
 ## With tags in view: the owner rejects the stretch
 
