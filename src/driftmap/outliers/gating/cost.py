@@ -75,7 +75,8 @@ def _alone(state: State) -> Floats:
         body[candidates.near[seen]] * len(body) + what, return_inverse=True, return_counts=True
     )
     price[seen] /= sightings[track]
-    # The survey of a tag in two places may mean the other, so it needn't be a mistake.
+    # A survey or a sighting of a tag in two places may mean the other, so it is no further mistake.
     two_placed = landmark[candidates.far[state.failed & (candidates.end < 0)]]
-    price[(candidates.near == 0) & np.isin(landmark[candidates.far], two_placed)] = 0.0
+    is_single = (candidates.near == 0) | candidates.sighting
+    price[is_single & np.isin(landmark[candidates.far], two_placed)] = 0.0
     return price

@@ -36,6 +36,7 @@ NEAR_SIGMAS, NEAR_M = 6.0, 0.3
 MISREAD_M = 1.0  # No sighting that is further from a landmark is taken for a misreading of it.
 VOUCHING = 3  # Lone sightings that agree, and so count as a track.
 DISPUTING = 5  # So many must agree if they are out. Real sensors err alike for a few frames.
+TWINNING = 10  # And so many at another tag's spot, where all the misreadings of that tag agree.
 _FAINT = 1 / 8  # Of the information that a sum has on most of its landmarks. Less is no whole track.
 _MOST_TRIED = 64  # Rejected sightings of one landmark, as its next place.
 
@@ -310,7 +311,7 @@ class Resolution:
         is_apart, hosting = np.ones(len(own), dtype=bool), ends.anchor[theirs]
         for poses in batches(ends.robots_of(hosting)):
             is_apart &= (ends.anchor[own] < hosting[poses].min()) | (ends.anchor[own] > hosting[poses].max())
-        return bool((is_apart & self.by_piece[own]).sum() >= VOUCHING or is_apart.sum() >= DISPUTING)
+        return bool((is_apart & self.by_piece[own]).sum() >= VOUCHING or is_apart.sum() >= TWINNING)
 
     def _may_be_misread(self, landmark: int, place: Place) -> bool:
         """Whether it has only a few sightings, lone or summed, which fit another landmark."""
@@ -318,7 +319,7 @@ class Resolution:
             return False
         if place.information:
             return self._is_a_misreading(landmark, place)
-        if place.votes >= DISPUTING:
+        if place.votes >= TWINNING:
             return False
         return bool(len(self._others_at(landmark, place, min(NEAR_SIGMAS / 2 * place.sigma_m, MISREAD_M))))
 
