@@ -53,6 +53,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Verdicts that rest on a few sightings](weak-witnesses.md)
 - [When a prior, a tag or a sigma is what's wrong](false-anchors.md)
 - [Saying what nothing checks](protection-levels.md)
+- [A check of the changed judges, tests and limits](check-of-changed-judges.md)
 - [One tag in two places](two-places.md)
 - [A tag that moves a little: three tests must agree on what they can see](small-moves.md)
 - [A noisy robot leaves its own sightings out, and issues its steps apart from them](noisy-robots.md)

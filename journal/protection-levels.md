@@ -34,6 +34,7 @@ The robot's figure has a margin of 1.2, the middle of 1 to 1.5. Over 5,400 level
 **A wrong guess** was that 1 mm would do as the audit's slack for small levels. The fault search found four schedules beyond that. Messages are rounded by up to 2.5% in sigma, so under a fault of six sigmas a tag
 moves otherwise by a part of its *own* sigma, even if the batch doesn't move it at all. A robot with an old disk also places its poses by less than its evidence holds. The excess was 0.012, 0.014, 0.11 and 0.19 of
 that sigma, and at most 6.4 mm. The slack became a tenth of a sigma, and then a quarter. Adding a sigma to the figure itself would have hidden this, but a clearance that no anchor can move would no longer read 0.
+A [later check](check-of-changed-judges.md) found three other causes than that rounding, and took the slack back.
 
 The audit can't know which steps an owner doubts, so the evidence lists them as `doubtful`. That list excuses nothing.
 

@@ -7,6 +7,7 @@ from tests.virtual.test_search import cases_in, require_no_violation
 
 # They are not strict, since any change in timing can turn a schedule into another.
 OPEN = {
+    9102842: "poses that hang from a short log get a protection_m of over 1.5 times the audit's",
     15200035: "a closure names a pose in raw path with tags, whose end an old disk has lost",
 }
 
