@@ -73,6 +73,14 @@ def may_be_misread(backbone: Backbone, matches: Ints, values: Floats, frames: In
     return out
 
 
+def _is_firm(points: Floats, errors: Floats, scale: float) -> bool:
+    """Whether the widest of them surely hold a rotation, in both frames."""
+    corners = widest_simplex(points[0])
+    heights = sides_and_height(points[:, corners])[1]
+    drawn = sides_and_height(np.moveaxis(points[:, corners, :, None] + errors[:, corners], -1, 0))[1]
+    return bool((heights > np.maximum(MIN_HEIGHT_M, FIRM_SIGMAS * np.sqrt(scale) * drawn.std(axis=0))).all())
+
+
 def _holds(points: Floats) -> bool:
     return bool(sides_and_height(points[widest_simplex(points)])[1] > MIN_HEIGHT_M / 2)
 
@@ -105,11 +113,15 @@ def join_by(
         is_track = backbone.candidates.end[matches[kept]] < 0
         kept = np.delete(kept, np.lexsort((-kept, -tracks[kept], is_track, block.sum(axis=1), votes))[0])
     distinct = kept[forest.firsts(point[kept])]
-    corners = distinct[widest_simplex(points[0, distinct])]
-    heights = sides_and_height(points[:, corners])[1]
-    drawn = sides_and_height(np.moveaxis(points[:, corners, :, None] + errors[:, corners], -1, 0))[1]
-    firm = (heights > np.maximum(MIN_HEIGHT_M, FIRM_SIGMAS * np.sqrt(scale) * drawn.std(axis=0))).all()
-    pose = fitted(group, points[:1, kept], points[1:, kept])[0] if firm else None
+    # The widest points may be the loosest, and must not keep surer ones from joining the frames.
+    holding, pose = kept, None
+    while True:
+        if _is_firm(points[:, distinct], errors[:, distinct], scale):
+            pose = fitted(group, points[:1, holding], points[1:, holding])[0]
+        if pose is not None or len(distinct) <= group.dim:
+            break
+        loosest = np.median(variance[np.ix_(distinct, distinct)], axis=1).argmax()
+        holding = distinct = np.delete(distinct, loosest)
     lower, higher = sorted((int(near[0]), int(far[0])))
     against = ~np.delete(agree, kept, axis=0)[:, kept]
     is_contested = against[against.sum(axis=1) == 1].any(axis=0)

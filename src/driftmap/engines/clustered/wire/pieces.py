@@ -18,9 +18,8 @@ from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
-ROOT_BITS = (
-    12  # Covariances go by the root alone. With 8, a fault of six sigmas seemed to move a tag by 1.5 mm.
-)
+# Covariances go by the root alone. With 8, a fault of six sigmas seemed to move a tag by 1.5 mm.
+ROOT_BITS = 12
 # An error of one step in the gradient moves a landmark by that share of its sigma, which may be 50 m.
 _STEP, _CUBIC_STEP = -16, -15
 _FACTOR_COLUMNS = 10
