@@ -83,8 +83,9 @@ def test_a_glimpse_that_was_summed_with_the_other_place_bends_nothing(glimpsed):
 
 
 def test_a_trusted_sighting_stays_though_all_the_others_of_its_tag_disagree():
+    """It is 90 sigma off. Trust ends at 100, which `test_restless_tags.py` holds."""
     log = with_prior(2, drive(2, 300))
-    log = renumbered([*log, replace(log[-1], value=[100.0, 2.0], trusted=True)])
+    log = renumbered([*log, replace(log[-1], value=[log[-1].value[0] + 4.5, log[-1].value[1]], trusted=True)])
     table = Table({0: log})
     table.run_shift()
     table.run_for(10.0)
