@@ -4,6 +4,7 @@ import numpy as np
 
 from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.geometry import GROUPS
+from tests.gaussian.synthetic import sighted
 from tests.outliers.pose_graphs import _edge
 from tests.outliers.stories import Graph
 
@@ -52,3 +53,19 @@ def test_a_false_fix_between_two_stops_loses_to_the_fixes_around_it():
 def test_among_runs_that_are_plainly_false_one_across_a_stop_is_no_witness():
     steps, x = drive(stands=(80,))
     assert_plainly_rejected([*steps, fix(x, 0)], false_run(x, 5, 40, 30.0) + false_run(x, 60, 100, -20.0))
+
+
+def test_a_false_fix_in_the_middle_of_a_stop_is_rejected():
+    steps, x = drive(stands=(54, 55))
+    assert_plainly_rejected([*steps, fix(x, 0), fix(x, 120)], [fix(x, 55, 14.0)])
+
+
+def test_a_stop_with_a_tag_in_view_is_no_lift_though_its_ranges_wander():
+    steps, x = drive(stands=range(40, 100), sigma_m=0.002)
+    seen = [
+        sighted(GROUP, (0, pose), (tag,), np.array([[3 + 0.3 * (pose > 70), aside_m]]), 10 * np.eye(2))
+        for pose in range(40, 101)
+        for tag, aside_m in enumerate([-2.0, 2.0])
+    ]
+    lone = [Claim((0, 3, n), Kind.DOUBTFUL, factor) for n, factor in enumerate(seen)]
+    assert_plainly_rejected([*steps, fix(x, 0), *lone], [])

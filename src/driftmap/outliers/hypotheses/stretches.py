@@ -26,7 +26,7 @@ from driftmap.outliers.structure import forest
 STAND, DRIVE = STEP, 2 * ANCHOR + TIE / 2
 MOST_UNDERSTATED = 1000.0  # How many times the stated variance a path may have.
 _TWO_CLOSURES = CLOSURE + FOLLOWER / 2  # Less than they cost, and more than one does.
-_ONE_SPOT = 32  # Poses within which agreeing closures may be one mistake.
+_ONE_SPOT = 32  # Poses within which agreeing closures may be one mistake, and sightings one track.
 _CREEP_M = 0.02  # The most that a stand shows in a step, however wide its noise.
 _NEIGHBOURS = 8
 _ALIKE = 0.25  # Of their size: by how much two errors that agree may differ.
@@ -56,7 +56,7 @@ def rivals_of(growth: Growth) -> list[Rival]:
     ends = np.flatnonzero(is_bare[given.end_claim] & growth.backbone.ends.rigid)
     poses, anchors = given.keys.poses, growth.backbone.ends.anchor
     ends = ints(end for end in ends.tolist() if poses[anchors[end]][0] == poses[given.end_node[end]][0])
-    if not len(ends):
+    if not len(ends := ends[~_spanned(growth)[anchors[ends]]]):
         return []
     stretches, problem = given.end_claim[ends], solution.problem
     is_tie = solution.inside[problem.end_claim] & ~np.isin(problem.end_claim, stretches)
@@ -99,6 +99,20 @@ def errors_of(solution: Solution, doubted: Strained) -> Iterator[tuple[Claim, Fl
 def roots_of(solution: Solution, stretches: Ints) -> Floats:
     numbers, dof = solution.problem.numbers, solution.problem.group.dof
     return numbers.root[numbers.root_start[stretches, None] + np.arange(dof * dof)].reshape(-1, dof, dof)
+
+
+def _spanned(growth: Growth) -> Bools:
+    """By pose: whether lone sightings that are in show one tag at it or just before, and just after it."""
+    given, ends = growth.backbone.given, growth.backbone.ends
+    is_lone = given.of_kind(Kind.DOUBTFUL) | given.of_kind(Kind.TRUSTED)
+    is_lone &= growth.state.solution.inside[: len(given.claims)] & (given.anchor > 0)
+    seen = np.flatnonzero(is_lone[given.end_claim] & (given.end_node >= given.pose_count))
+    seen = seen[np.lexsort((ends.anchor[seen], given.end_node[seen]))]
+    poses, ids = ends.anchor[seen], np.array([pose for _, pose in given.keys.poses])
+    is_track = (np.diff(given.end_node[seen]) == 0) & (np.diff(ends.robots_of(poses)) == 0)
+    is_track &= np.diff(ids[poses]) <= _ONE_SPOT
+    firsts, lasts = (np.bincount(x[is_track], minlength=given.pose_count) for x in (poses[:-1], poses[1:]))
+    return (firsts - lasts).cumsum() > 0
 
 
 def _are_stands(growth: Growth, ends: Ints) -> Bools:
@@ -181,7 +195,7 @@ class _Graph(NamedTuple):
                     cut if price == STAND else cut[:1],
                     claims[chosen],
                     _NONE,
-                    price * (self._places(cut) if price == STAND else 1),
+                    self._price(cut) if price == STAND else price,
                     -np.inf,
                     doubts,
                     self._unchecked(cut),
@@ -214,9 +228,12 @@ class _Graph(NamedTuple):
         ):
             if worth > least and (found := self._parting(self.part[sides], may_go, price == STAND)):
                 cut, series = (self.stretches[some] for some in found)
-                if price == STAND and (places := self._places(cut)) > 1:
-                    price, least = places * STAND, (places - 1) * ANCHOR + TIE
-                if not worth > least:
+                if price == STAND:
+                    price = self._price(cut)
+                    least = max(least, price - STAND + 2 * TIE)
+                if not worth > least or len(cut) > 1 == len(
+                    group
+                ):  # Two errors that cancel take two witnesses.
                     continue
                 claims, chi2 = (
                     growth.candidates.claim[group],
@@ -227,11 +244,11 @@ class _Graph(NamedTuple):
                 return Rival(cut, series, stated, price, least, doubts, self._unchecked(cut), scale)
         return None
 
-    def _places(self, stands: Ints) -> int:
+    def _price(self, stands: Ints) -> float:
         solution = self.growth.state.solution
         points = solution.values[solution.problem.anchor[stands], : solution.problem.group.dim]
         pairs = KDTree(points).query_pairs(RUN_M, output_type="ndarray")
-        return len(np.unique(forest.joined(np.arange(len(stands)), *pairs.T)))
+        return STAND * len(np.unique(forest.joined(np.arange(len(stands)), *pairs.T)))
 
     def _unchecked(self, cut: Ints) -> Ints:
         owners = ints(self.growth.backbone.given.claims[at].name[0] for at in self.stretches.tolist())
