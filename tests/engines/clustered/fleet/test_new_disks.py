@@ -409,3 +409,16 @@ def test_a_drive_that_has_yielded_counts_only_under_its_new_id():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running robot yields even to an outcast")
 def test_the_first_disk_keeps_its_id_when_it_is_put_back():
     assert with_its_first_disk_again()[0].status(0).settled
+
+
+def test_after_a_copy_of_a_running_disk_no_clock_decides_which_lives_have_strayed():
+    swap = Swap("raw", backup="running", poses=450)
+    table = swap.table
+    table.isolate(0)
+    table.jump_clock(0, -1e8)
+    swap.drive_on(900)
+    table.reboot(0)
+    table.run_for(5.0)
+    table.heal()
+    swap.assert_first_drive_stands(1)
+    swap.assert_new_id_keeps_both_drives()
