@@ -422,3 +422,26 @@ def test_after_a_copy_of_a_running_disk_no_clock_decides_which_lives_have_straye
     table.heal()
     swap.assert_first_drive_stands(1)
     swap.assert_new_id_keeps_both_drives()
+
+
+def test_the_withdrawal_of_an_outcasts_term_spares_the_one_that_has_replaced_it():
+    first = drive(100, 1)
+    table = Table({0: first, 1: drive(300, 2, 10.0), 2: [], NEW_ID: []}, seed=217)
+    table.kill(2)
+    table.run_until(1.6)
+    table.kill(0)
+    disk = table.backup(0)
+    table.restart(0)
+    table.rest().restore(0, disk)
+    kept = table.acknowledged[0] + 1
+    table.partition([0, 2])
+    table.restart(2)
+    table.give(2, later(drive(400, 9, 5.0), table.now_s + 2.0))
+    table.logs[0] = renumbered([*first[:kept], *later(drive(100, 5, 5.0), table.now_s + 4.0, 1000)])
+    table.hosts[0].feed.rewind(kept - 1)
+    table.restart(0)
+    table.run_for(15.0)
+    table.heal()
+    table.run_for(30.0)
+    for robot in 1, 2:
+        assert table.status(robot).settled and table.included(robot)[0] == [[0, len(first) - 1]]

@@ -66,6 +66,11 @@ class OwnRecords:
                 net.extend(self._issue(replace(record, revision=revision)))
         return net.take()
 
+    def give_way(self) -> None:
+        """Its log doesn't stand, so it no longer insists on the evidence that it has issued."""
+        for record in [record for record in self._wanted if is_authored(record.topic)]:
+            self._forget(record)
+
     def take_unsent(self, now_s: float) -> list[Record]:
         unsent = [record for record, sent_s in self._unechoed.items() if sent_s == inf]
         self._unechoed.update(dict.fromkeys(unsent, now_s))
