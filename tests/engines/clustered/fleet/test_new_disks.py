@@ -445,3 +445,12 @@ def test_the_withdrawal_of_an_outcasts_term_spares_the_one_that_has_replaced_it(
     table.run_for(30.0)
     for robot in 1, 2:
         assert table.status(robot).settled and table.included(robot)[0] == [[0, len(first) - 1]]
+
+
+def test_a_stalled_copy_that_is_restarted_does_not_renounce_the_first_drive():
+    swap = Swap("raw", backup="running", poses=450)
+    swap.drive_on(20)
+    swap.assert_stalls()
+    swap.table.reboot(0)
+    swap.assert_first_drive_stands(1)
+    swap.assert_new_id_keeps_both_drives()
