@@ -96,6 +96,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Where the settle time goes with sums](settling-at-400.md)
 - [Running at full size](full-size.md)
 - [What grows with the shift](long-shift.md)
+- [What the fixes of release 0.5 cost at size](cost-of-the-fixes.md)
 - [Against iSAM2](isam2.md)
 
 ## Inputs, exports and the page

@@ -1,0 +1,62 @@
+# What the fixes of release 0.5 cost at size
+
+**The problem.** Receipts, lineage records, kept closure ends, cold selections and the new tests for odometry and tags were each measured on a few dozen robots.
+Together they cost 24 virtual robots 20% more CPU and 14% more bytes than f84919f, and nobody had run 400. On 32 cores those have 80 ms a robot-second.
+
+## 400 robots
+
+`python -m benchmarks.full_size run underfold --seed 52031 --set duration_s=100`, on a 32-core machine that ran nothing else. The commits ran alternately, in the order of the rows.
+It is one seed and a short shift, and 44d2f38 lacks the later fixes and the two changes below.
+
+| commit | first seen settled, s | last seen unsettled, s | floor, s | CPU in the last minute, ms a robot-s | CPU of the whole run, ms a robot-s | sent, kB a robot-s | peak memory p50, most, MB | worst, mm | least sigma ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| f84919f | 31.5 | 9.6 | 9.8 | 34.6 | 56.9 | 9.88 | 60, 76 | 1.4 | 1.042 |
+| 44d2f38 | 37.2 | 9.4 | 11.5 | 43.7 | 64.0 | 10.69 | 66, 80 | 1.6 | 1.046 |
+| f84919f | 31.6 | 5.0 | 9.9 | 38.3 | 55.5 | 9.83 | 60, 77 | 1.7 | 1.042 |
+| 44d2f38 | 35.9 | 4.6 | 11.2 | 42.7 | 63.1 | 10.63 | 65, 81 | 1.5 | 1.046 |
+| f84919f | 32.1 | 10.3 | 10.2 | 34.3 | 52.2 | 9.83 | 60, 77 | 1.7 | 1.040 |
+| 44d2f38 | 35.9 | 5.1 | 11.4 | 46.2 | 66.9 | 10.52 | 65, 82 | 1.7 | 1.046 |
+
+**Promise 4 was broken in all six runs**, and the other four held. By the medians, the fixes cost 4.3 s of settling, 26% more CPU in the last minute (14% by the machine's own count of the whole run), 8% more bytes and 5 MB.
+
+No answer that was asked for later than 10.3 s was wrong, but the last right one arrived after more than 31 s. The runs don't show when in between the fleet settled.
+The [watch](watching.md) asks 400 robots for a solve each, and that may be much of the gap. The runs' folders were not kept, so this is a guess.
+
+## Where it goes
+
+120 robots of `underfold` on 18 km for 90 s, seed 7, in virtual time under cProfile, one run each on a busy machine:
+
+| | f84919f | a61bc6b |
+| --- | --- | --- |
+| CPU in the shift, ms a robot-s | 35.8 | 43.2 |
+| bytes a robot-s | 2,753 | 3,009 |
+| sums, raw records at the end | 95, 521 | 117, 525 |
+| settle time, s | 4.75 | 4.25 |
+| a solve while settling, ms | 85 | 112 |
+
+The shift took 59 s more of 402. No single cause is large:
+
+| part | more, s | what was done |
+| --- | --- | --- |
+| The simulator's copies of archives | 13 | Nothing, since no real robot makes them. Most of it is in a function of one line, so it is probably the garbage collector, which took a sixth of a later run. |
+| Checksums of the log, which read it back | 8, net of the marks that they replace | Nothing. From SQLite a block of 1,024 takes 1.9 ms, or 0.13 ms a robot-second, and that doesn't grow. |
+| `_not_overtaken`, with NumPy calls for each robot in each choice | 7 | Removed, see below. |
+| Reading lineage records and states | 6 | Nothing. A life floods four lineage records, 50 B in all, and none with later pieces. |
+| Sorting the sums' sides twice in each choice | 4 | Halved, see below. |
+| The test for a wrong tag size, in each solve | 4 | Nothing, since it decides answers. |
+| 7% more steps, a quarter more sums, and small parts | the rest | Nothing. I did not find out why there are more sums. |
+
+On one robot's disk from minute 15 of a run of 400 (132 sums, 1,500 raw records), a warm solve went from 129 to 136 ms, a snapshot from 157 to 161 ms, and memory from 31 to 33 MB.
+A start went from 443 to 330 ms and a cold solve from 306 to 227 ms, but those were timed once.
+
+## What each change gained by itself
+
+| change | before | after | how it was measured |
+| --- | --- | --- | --- |
+| Look for an overtaken pin only where a conditional opens summed path | 5.06 s | 0.27 s | Both versions ran on each of the 7,263 choices of the 120 robots, without the profiler. That is 0.4 ms a robot-second, or 1.6% of the run. They agreed there, and on 20,000 random inputs. |
+| Sort the believed sides once for each choice | 0.36 to 0.39 ms | 0.20 ms | `believed` and `coverage` on the disk of minute 15, three times alternately. At that many choices it would be 0.1 ms a robot-second. |
+
+So they take back about a tenth of what the fixes cost, and neither has been run with 400 robots. With both, 20 real robots for 60 s took 35.2 ms a robot-second over the whole run, against 31.1 for f84919f (one run each, at the same time).
+
+**Wrong guesses.** I expected a pass over the whole fleet in each step, or a record flooded with every piece, to be most of the cost. I found neither.
+The checksums led the profile, but on a real disk they are cheap. Taking them from the batches in memory would risk a checksum that differs from the log's, which casts a robot out, so I left them.
