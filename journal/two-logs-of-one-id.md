@@ -65,8 +65,8 @@ These were reasoned, and not built.
 
 ## What is left
 
-- That last drive still shows only at the next mark, about 15 s on. Until then the robot works from two logs at once (`test_it_shows_even_before_that`, an expected failure).
-  In the last search, 2 of 15 schedules broke, both with such a copy, and neither is traced: in seed 201 a conditional came out empty and a robot crashed, and in seed 206 a peer's pose was 17 mm off.
+- That last drive still shows only at the next mark, about 15 s on, unless it begins with a `start` or a prior. Until then the robot works from two logs at once.
+  [Later tests](breaking-second-lives.md) traced and mended the search's seeds 201 and 206, and found more.
 - After such a copy only the robot itself can compare the two logs, since they have no mark in common. Holders mix them until it renounces, a second or two after they meet (seed 115), or for good if it
   gave the drive to strangers and died (the second expected failure). Marks at round seqs in every state would close that, for 4 B a term and several more records a life.
 - A sum can arrive before its author's marks, and is then used beside the other log for a moment. Its term is a true measurement of the mine, and only its name is wrong. Holding such sums back would shrink beliefs after every ordinary restart.

@@ -1,0 +1,56 @@
+"""Robot 0 starts a new drive on a backup, out of range, and then loses what said where that drive began."""
+
+import pytest
+
+from tests.engines.clustered.fleet.test_new_disks import Swap, drive, later, new_id_is_unused  # noqa: F401
+
+
+def with_archive_lost(*swap_of, poses, after_s, **more):
+    swap = Swap(*swap_of, **more)
+    table = swap.table
+    table.isolate(0)
+
+    def lose_archive():
+        table.kill(0)
+        table.lose_archive(0)
+        table.restart(0)
+
+    table.at(table.now_s + 4.0 + after_s, lose_archive)
+    swap.drive_on(poses)
+    table.heal()
+    table.run_for(20.0)
+    return swap
+
+
+@pytest.mark.parametrize("backup", ["stopped", "running"])
+def test_the_new_id_gets_the_whole_drive(backup):
+    with_archive_lost("summed", backup, poses=400, after_s=10.0).assert_new_id_keeps_both_drives()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="raw path shows only a seq by which it differs")
+def test_so_it_does_if_the_first_drive_is_raw():
+    with_archive_lost("raw", "running", poses=100, after_s=2.0).assert_new_id_keeps_both_drives()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later life no longer knows its parent")
+def test_strangers_give_up_all_of_a_dead_robots_new_drive():
+    swap = Swap(backup="stopped", strangers=True, poses=400)
+    table = swap.table
+    swap.among_strangers()
+    swap.drive_on(300)
+    table.kill(0)
+    table.lose_archive(0)
+    table.isolate(0)
+    table.restart(0)
+    table.give(0, more_of(swap))
+    table.run_for(25.0)
+    table.heal()
+    table.partition([0, 2, 3])
+    table.run_for(15.0)
+    table.kill(0)
+    table.heal()
+    swap.assert_first_drive_stands(1, 2, 3)
+
+
+def more_of(swap):
+    return later(drive(200, 6, 60.0), swap.table.now_s + 4.0, 2000)
