@@ -26,6 +26,7 @@ Our own drives found the least. Real files, and real files spoiled, found the mo
 | one false fix of 14 m on a robot that parks unseen | rejected; sigma 6 cm | believed, and two true steps cut; sigma up to 14 m | down at one stop and up at another cost less than one fix | stops apart cost two mistakes, and one measurement cuts one stand at most |
 | MRCLAM at 100 s | 0.2 s a belief | 180 stands in conflict; 3.4 s | where sightings come singly, every step is a bare piece, though tags span it | a step within a track of lone sightings is no stretch: 10 stands, and 0.7 s |
 | the same | 5 rejected | 417: all of robot 4's sightings | its spans are 7% long, which is 1.6 of its stated sigmas | a size is wrong only from 3 sigmas: 8 rejected |
+| the same at 150 s, after that cure | 14 rejected at 200 s | 341: robot 1's spans are 15% short, or 3.02 sigmas | these ranges bend with the bearing, so every robot's spans are about 6% off, by where it stands | it must also err four times as much as the others do |
 | an honest camera with 30 cm of noise, before boards of tags 10 to 20 cm apart | nothing rejected | named, and all its sightings rejected, in 4 of 16 drives | noise only lengthens a short span | a span counts if it is ten sigmas long |
 | search seed 9103965 | right | a true survey rejected, and its tag 162 m off | five agreeing sightings had become a track, but all misreadings of one tag agree | at another tag's spot it takes ten again |
 | 9104128 | right | error bars 625 times too wide | a twin's track and its lone sightings were two mistakes, which outweigh a prior | a sighting of a tag in two places has no price |

@@ -16,6 +16,7 @@ from driftmap.outliers.structure.ends import Ends
 
 LEAST_ERROR = 0.04  # Of three quarters of a robot's spans, as a logarithm. A summed layout is good to 1%.
 FEWEST_SPANS, ENOUGH_SPANS = 3, 8  # Fewer than enough must err by more, in proportion.
+ODD = 4.0  # Times the others' usual error. Some lenses bend every robot's spans, by where it stands.
 # Of a range, or of a span. A sighting with such a sigma, as one with no bearing, shows no span. Nor do two
 # tags that hang so close together, since noise only ever lengthens what is short.
 ROUGH = 0.1
@@ -69,7 +70,9 @@ def off_scale(given: Ends, source: Ints, misfits: Callable[[int, int], bool]) ->
     owner, errors, found = owner[~np.isnan(errors)], errors[~np.isnan(errors)], {}
     for own in (own for own in batches(owner) if len(own) >= FEWEST_SPANS):
         low, middle, high = np.quantile(errors[own], [0.25, 0.5, 0.75])
-        if max(low, -high) > max(LEAST_ERROR * max(ENOUGH_SPANS / len(own), 1), high - low):
+        others = np.abs(np.delete(errors, own))
+        usual = np.median(others[others > 0]) if others.any() else 0.0  # The middle one's is nil by choice.
+        if max(low, -high) > max(LEAST_ERROR * max(ENOUGH_SPANS / len(own), 1), high - low, ODD * usual):
             found[int(owner[own[0]])] = float(np.exp(middle))
     return found
 
