@@ -45,4 +45,21 @@ of two pins that are given the same one, the later is restated as given the earl
 For odometry alone that is well conditioned, even where one step of 199 is lost: bent by two sigmas, the pieces are within 0.2 mm and 0.5% of the batch. The rest keeps the checksum of the whole, so other measurements under
 those `seq`s are still noticed. Among tags the first pose's hold fades, and rounding is amplified by its inverse square, so that is not built. A conditional on both ends would serve, but a factor has room for one pose.
 
-**Tests.** `tests/engines/clustered/fleet/test_rough_pins.py`, `tests/engines/clustered/test_remainder.py`, and cases 7, 126, 289 and 1015 of `tests/virtual/test_lost_disks.py`.
+Schedule 9103946 meets that open half with one fault: closures name pose 63, in a piece from 60 to 70 whose seqs run to 340, and the log ends at 327.
+
+**A pin that nothing names can still be an origin** (schedule 9103922). A robot that had lost its archive held only relics of a peer: one life's terms, and the conditionals of another life, which had
+left the step from pose 15 to 16 raw. Only the conditional *at* such an end says what outdates it, so that of pose 0 stayed, though it knew 16 poses of the path. With no prior held, pose 0 was the
+origin of a local frame, and a tag 99 m away was 43 mm from the batch, well within its error bars. That was one rigid turn of 0.42 mrad, with 0.01 mm left over.
+
+| option | result |
+| --- | --- |
+| count every such conditional as outdated | Not tried. A dead robot's prior would then rest on a rough pin, and might be lost |
+| look for the raw step among the skipped records | It never fired, since the step is untied and not skipped. The schedule passed all the same, because an unrelated change had altered it, so the test holds the relics themselves |
+| **drop a relic conditional that stops at raw path which is summed, if nothing needs its pin** | The terms are left out until something places them, and the check passes on the commit that failed |
+
+If a measurement names the pin, or the conditional is live, or the raw path is not held, it is still used. No schedule has shown an error from that.
+
+**A closure that waits kept old cuts in use** (schedule 9104195, four faults). Its relic was skipped and its seq was not usable, which read as "the successors are incomplete". But it named a dead robot's
+lost pose, so the relic would wait too. All of its owner's relics then came first for good, and a pin that only the new cuts had was never placed. Such a relic no longer holds its strand back.
+
+**Tests.** `tests/engines/clustered/test_frame_origins.py`, case 9104195 of `tests/virtual/test_second_lives.py`, `tests/engines/clustered/fleet/test_rough_pins.py`, `tests/engines/clustered/test_remainder.py`, and cases 7, 126, 289 and 1015 of `tests/virtual/test_lost_disks.py`.

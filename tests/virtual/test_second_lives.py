@@ -31,6 +31,10 @@ def test_a_query_does_not_change_which_telling_an_owner_follows():
     require_no_violation(CASES[2142])
 
 
+def test_a_closure_that_waits_for_a_dead_robot_does_not_keep_its_owners_old_cuts_in_use():
+    require_no_violation(CASES[9104195])
+
+
 # They are not strict, since any change in timing can turn a schedule into another.
 @pytest.mark.xfail(raises=AssertionError, reason="a true step is a conflict, which widens the poses' bars")
 def test_error_bars_are_not_inflated_by_a_step_that_is_true():
