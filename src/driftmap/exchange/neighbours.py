@@ -26,6 +26,7 @@ class Neighbours:
         ours, theirs = (self._robot, self._life, terms.ours), (terms.peer, terms.life, terms.theirs)
         outward, inward = Seal(self._fleet_key, *ours, *theirs), Seal(self._fleet_key, *theirs, *ours)
         channel: Channel = Channel(outward, inward, terms.theirs & 0xFFFF, shared.one_channel, now_s)
+        channel.note_handshake(handshake_s)
         peer = shared.peers[terms.peer] = self.by_handle[terms.ours & 0xFFFF] = Peer(
             terms.peer, channel, shared
         )

@@ -92,6 +92,7 @@ class Channel(Generic[Cargo]):
         # How long an answer may take, beyond the time for which the peer may hold it.
         self.patience_s = 2 * self._slack_s
         self._spread_s, self._least_trip_s = 0.03, math.inf
+        self._first_trip_s = _FIRST_TRIP_S  # The longest that is believed before any is known.
         self._number = self._their_highest = 0
         self._missed: set[int] = set()  # Datagrams that have lately shown as gaps,
         self._overtaken = 0.0  # and the share of such that came after all.
@@ -103,6 +104,10 @@ class Channel(Generic[Cargo]):
         self._busy_until_s = -math.inf
         self._large_sent = self._until_pair = 0
         self._highest, self._highest_s, self._received, self._unacknowledged = 0, now_s, 1, 0
+
+    def note_handshake(self, took_s: float) -> None:
+        """A first answer that is as late as the handshake's shows a slow link, and not a paused robot."""
+        self._first_trip_s = max(_FIRST_TRIP_S, took_s)
 
     def seal(
         self, body: bytes, cargo: Cargo | None, urgency: int, now_s: float, is_last: bool = True
@@ -117,7 +122,7 @@ class Channel(Generic[Cargo]):
             flags, self.copies = flags | _COPIED, _COPIES
         self._busy_until_s = left_s + (self.copies - 1) * size / self.bytes_per_s
         self._left_s.append(
-            (left_s, _FIRST_TRIP_S if self._least_trip_s == math.inf else 2 * self.patience_s)
+            (left_s, self._first_trip_s if self._least_trip_s == math.inf else 2 * self.patience_s)
         )
         rested_s = max(self.rested_s, now_s - _BURST_S) + size / self.bytes_per_s / EASY_LOAD
         self.rested_s = min(rested_s, now_s + _BURST_S)

@@ -18,7 +18,8 @@ class Company:
     busy: Set[int] = frozenset()  # The robots whose engines have yet to get to a letter from this one.
     is_late: bool = False  # The shift had begun before this life first met anybody.
     known: Set[int] = frozenset()  # The robots that its disk knew of at the start.
-    acknowledged: Mapping[int, int] = field(default_factory=dict)  # As in a `Reach`.
+    acknowledged: Mapping[int, int] = field(default_factory=dict)  # As in a `Reach`, like the next.
+    round_trip_s: int = 0
 
     def has(self, life: Life) -> bool:
         robot, number = life
