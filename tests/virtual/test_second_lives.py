@@ -35,12 +35,9 @@ def test_a_closure_that_waits_for_a_dead_robot_does_not_keep_its_owners_old_cuts
     require_no_violation(CASES[9104195])
 
 
-# They are not strict, since any change in timing can turn a schedule into another.
-@pytest.mark.xfail(raises=AssertionError, reason="a true step is a conflict, which widens the poses' bars")
 def test_error_bars_are_not_inflated_by_a_step_that_is_true():
     require_no_violation(CASES[2112])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a pose beside a closure's term is 1.04 mrad off")
 def test_poses_are_right_where_closures_that_are_terms_lie_among_promoted_ones():
     require_no_violation(CASES[2254])
