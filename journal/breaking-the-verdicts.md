@@ -34,6 +34,9 @@ Our own drives found the least. Real files, and real files spoiled, found the mo
 
 Two more went to [the stretches' own entry](false-odometry.md): another robot's stop that gave way by 800 m, and the time on the MIT tunnels.
 
+**MRCLAM is still dearer.** Its first 300 s take 180 s of CPU in virtual time, for 57 at f84919f (one run each, on busy cores); we ran no further than 325 s. Nobody is named any more.
+Every belief is cold, and one conflict stays: robots 2 and 4 say that they stand, unseen, where the rest would move them by about 35 cm. It widens the tags' error bars by 2%, and its trial takes a belief from 1.2 to 2.9 s.
+
 ### Options for the pose graphs
 
 On 24 spoiled graphs, each on top of the last:
