@@ -15,6 +15,8 @@ false 409, so that came first. The same log, posted again, never gave one. A new
 | three drives under one id in 3D, on real processes, with two renames, and then the first log again | all four logs whole at every robot |
 | `rename` with 14 kinds of bad or needless input | a line that names the cause, or nothing to do; the robot then ran as before |
 | `driftmap check chaos`, 6 robots, 90 s, seed 73519 | 1,941 calls, 12 kills, 3 wipes, 3 restores: no finding |
+| the same after the last mend, seed 90417 | 2,075 calls, no loss and no wrong answer, but **three 503s that the checker does not excuse**: see the end |
+| `search --aim new-drives` after the last mend, seeds 7300 to 7311 | 11 held, and 7311 broke: see the end |
 
 A power loss was only tried in virtual time, and so were wrong clocks.
 
@@ -48,5 +50,10 @@ Each has an expected failure in `test_new_disks.py` or `test_new_disks_that_fail
 - After a copy of a running disk, a drive that goes on by odometry from the last pose shows only at the next mark. Holders can't tell the drives apart without the robot.
 - If the new drive's robot also loses its archive, its later life has no parent. Should it then die, strangers keep part of that drive under the old id.
 - After such a loss, or a power loss in the drive's first seconds, `rename` may cut in the wrong place if the first drive has raw path there: 37 seqs late in the test, and once 273 early. `--from` gives the exact seq.
+- Seed 7311: the first drive had shared nothing beyond its backup, so no seq was told twice, and holders spared nothing that the second life replaced. When the rename cast that life out,
+  the conditional of the first pose went with it, and so the prior. It fails without the rule for a misplaced prior, and without giving way, too.
+
+The 503s have no test. A wiped robot gave a snapshot 0.9 s after its start, while a peer was paused, and 4 s later refused three queries because it was fetching the map.
+The manual allows that refusal after a wipe, but the checker no longer counted the robot as restarting. Neither was changed.
 
 By reading, and with no test: authors have 16 bits, so an outcast shares its name with any one other life of its robot, or record of an earlier release, once in 65,280 times.

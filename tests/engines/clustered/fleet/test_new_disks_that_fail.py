@@ -1,7 +1,9 @@
-"""Robot 0 starts a new drive on a backup, out of range, and then loses what said where that drive began."""
+"""Robot 0 starts a new drive on a backup, and the fleet has little that says where that drive began."""
 
 import pytest
 
+from driftmap.virtual.aims import new_drives
+from driftmap.virtual.trial import Trial
 from tests.engines.clustered.fleet.test_new_disks import Swap, drive, later, new_id_is_unused  # noqa: F401
 
 
@@ -54,3 +56,8 @@ def test_strangers_give_up_all_of_a_dead_robots_new_drive():
 
 def more_of(swap):
     return later(drive(200, 6, 60.0), swap.table.now_s + 4.0, 2000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no seq was told twice, so nothing is spared")
+def test_the_first_drive_keeps_its_prior_though_the_outcast_replaced_the_conditional_that_held_it():
+    assert Trial(new_drives(7311), "clustered").run().violation is None
