@@ -32,6 +32,10 @@ The drag was at first the pins' moves, less the path's response to all the ends'
 other pieces since the ends were made, it grew to 45 mrad, and left a pose 3 mrad off (aimed seed 2254; 0.3 with no drags at all). Holding those forces still gave 0.76.
 Now the pins give each end's believed pose, and the drag is solved for, so that the ends' own chain has the pose there. That gives 0.3, and takes crowds with promoted closures among them from 0.81, 0.67 and 0.47 mrad to 0.05, 0.11 and 0.10.
 
-**Limits.** Both robots must be in reach when the drag is found, or meet afterwards. Between two rounds a robot may say "settled" for a moment; it was then within 0.2 mrad.
+That solve also takes up any difference between the window and the ends' chain. In a crowd of three robots that needed no drag, it found one at the edge of the first pose's window,
+and once an end has a drag every pin is looked at. The rounds then swung until their limit, and 474 conditionals were made again 3,753 times. Leaving out the forces beyond the window, or the ends
+near its edges, still started them. Now the first drag of a run needs a felt move of the pins that no closure's force explains, which is the earlier rule. The three crowds above were not measured again.
+
+**Limits.** Among hundreds of promoted closures, rounds that have started may swing until their limit. Both robots must be in reach when the drag is found, or meet afterwards. Between two rounds a robot may say "settled" for a moment; it was then within 0.2 mrad.
 
 **Tests.** `tests/engines/clustered/fleet/test_late_pins.py`.

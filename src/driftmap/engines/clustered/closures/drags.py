@@ -77,16 +77,25 @@ class Drags:
         if not (len(pins) and bears[at].any()) or (moves := _moves(free, pins, locate)) is None:
             return False
         places = free.poses.searchsorted(pins)
-        # A promoted closure's force is in the pins' moves already.
-        loads = rows["pose"][inside & bears], forces_on(free.group, rows, pulls)[inside & bears]
-        pushed = free.response(*loads)
         across = np.concatenate([free.covariances_with(pin) for pin in pins.tolist()], axis=2)
-        held = np.linalg.solve(across[places].reshape(moves.size, -1), (moves - pushed[places]).ravel())
-        believed_at = (pushed + across @ held)[free.poses.searchsorted(rows["pose"][at]), :, None]
-        before = run.cavities().drifts
-        rows["vectors"][at, Vector.DRAG] = _drags(
-            rows, pulls, at, turns_of(free.group, rows[at]) @ believed_at
-        )
+        forces, turns = forces_on(free.group, rows, pulls), turns_of(free.group, rows[at])
+        ends, before = free.poses.searchsorted(rows["pose"][at]), run.cavities().drifts
+
+        def moved(loaded: Bools) -> tuple[Floats, Floats]:
+            """The ends' moves by those forces, and by what they leave of the pins' moves."""
+            pushed = free.response(rows["pose"][loaded], forces[loaded])
+            held = np.linalg.solve(across[places].reshape(moves.size, -1), (moves - pushed[places]).ravel())
+            return turns @ pushed[ends, :, None], turns @ (across @ held)[ends, :, None]
+
+        # The solve below also takes up where the window and the ends' chain differ, as at the window's edges.
+        # So only a move of the pins that no closure explains may start the rounds.
+        if not rows["vectors"][:, Vector.DRAG].any():
+            rows["vectors"][at, Vector.DRAG] = moved(inside)[1][..., 0]
+            if (run.cavities().drifts - before)[bears].max() <= _FELT:
+                return False
+            rows["vectors"][at, Vector.DRAG] = 0
+        # A promoted closure's force is in the pins' moves already.
+        rows["vectors"][at, Vector.DRAG] = _drags(rows, pulls, at, np.add(*moved(inside & bears)))
         found = run.cavities()
         if is_felt := bool((found.drifts - before)[bears].max() > _FELT):
             self._ends.store(run, found)
