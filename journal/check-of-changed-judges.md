@@ -7,7 +7,7 @@ Each has a planted answer that passed before it, except where a row says "by rea
 
 | change | verdict | before my check | now |
 | --- | --- | --- | --- |
-| the slack on `protection_m` | **eased; taken back** | a quarter of a sigma or 1 mm, either way | 0.1 mm under, and 1 mm over |
+| the slack on `protection_m` | **eased; taken back** | a quarter of a sigma or 1 mm, either way | 1 mm either way, as it first was |
 | wide error bars for a near tie between anchors | rightly allowed, but **had no fitting bound** | a tie of 30 cm passed 100 times the sigma, which f84919f caught | twice the move that the swap makes. 100 times fails, 3 times passes, and 0 of 300 drives raise a false alarm |
 | wide error bars for mirror images and arcs | rightly allowed, but **had no bound** | 30 times the robot's own cover passed, for ties up to a χ² of 100 | twice the way to the other place, up to a χ² of 50 (robots use about 30). 0 of 100 drives raise a false alarm |
 | a true anchor that loses to a false one | as ruled, but **too wide** | one that fitted the map to 14 mm could be rejected, which f84919f caught | it must misfit too |
@@ -34,12 +34,16 @@ The rounding of sums had been blamed. It was none of the three causes.
 
 Both open ones are too high, which is the safe side. A floor of some 0.6 sigma in both figures would hide them, but that is the same slack under another name, and was not built.
 
+**My own wrong guess** was that 0.1 mm would do below the audit's figure, since some 10,000 levels were never 0.01 mm under. A longer search then failed three healthy fleets: 0.96 mm for 1.6 (seed 9105264),
+0.06 for 0.89 (9105392), and 0.11 for 0.24. I did not trace them. The error goes both ways, so adding a millimetre to the robots' figure would only move the slack to the upper side. It is 1 mm again on both, and
+a level can be that much too low. The worst seen is 0.83 mm, so the margin is thin.
+
 ## Tests that changed
 
 | test | verdict |
 | --- | --- |
 | about 25 marks of expected failure removed; exit codes; `test_late_pins`, `test_further_work`, `test_coming_back` | stricter |
-| `test_restless_tags`, `test_association`, `test_open_verdicts` (trust ends at 100 sigma) | they amend a promise, as ruled. Both sides of the limit are tested |
+| `test_restless_tags`, `test_association`, one in `test_small_moves`, `test_open_verdicts` (trust ends at 100 sigma) | they amend a promise, as ruled. Both sides of the limit are tested |
 | `test_second_post`, `test_short_runs`, two false surveys, schedule 5335 | each asked for what no robot can know. The new ones hold what can be held |
 | `test_forces_are_found_again_...` | an easier case, with a third robot in reach, as ruled. The old one is a limit, with its own test |
 | `test_small_moves`, at 4 cm | looser than the expected failure that it replaces, since it asks for no dispute. It keeps the 5 mm on other tags, and adds the poses |
@@ -70,4 +74,4 @@ No existing fault test's limit, timing or seed was changed to make it pass. I fo
 - Two true surveys that agree can lose to wheels that slip unseen (4 of 10 rides). The conflict is listed and covered.
 - Three true closures can lose to odometry that understates its noise (7 of 9 laps), and their cover is then 12 to 60 times the batch's sigma.
 
-Both are expected failures in `tests/audit/test_false_steps.py`.
+Both are expected failures in `tests/audit/test_false_steps.py`. Of 232 schedules that I drew with the tightened judges, one failed: in `second-lives` 726 a restart moves a pose by 0.106 mm, with roots of 8 bits or 12.
