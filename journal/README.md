@@ -52,8 +52,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A verdict has no history](verdicts-without-history.md)
 - [Verdicts that rest on a few sightings](weak-witnesses.md)
 - [When a prior, a tag or a sigma is what's wrong](false-anchors.md)
+- [A stretch of odometry is a rival explanation](false-odometry.md)
 - [Saying what nothing checks](protection-levels.md)
-- [A check of the changed judges, tests and limits](check-of-changed-judges.md)
 - [One tag in two places](two-places.md)
 - [A tag that moves a little: three tests must agree on what they can see](small-moves.md)
 - [A noisy robot leaves its own sightings out, and issues its steps apart from them](noisy-robots.md)
@@ -81,6 +81,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [What goes first on a full link](exchange-express.md)
 - [Ticks and following: the radio's CPU](exchange-ticks.md)
 - [One channel for all in range](exchange-shared-channel.md)
+- [Repeats on slow links](repeats-on-slow-links.md)
 
 ## Processes and their costs
 
@@ -124,6 +125,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Measuring the settle time from outside](watching.md)
 - [The fault search](fault-search.md)
 - [The independent check](independent-check.md)
+- [A check of the judges, tests and limits that changed after f84919f](check-of-changed-judges.md)
+- [Breaking the verdicts](breaking-the-verdicts.md)
+- [Trying to break two logs of one id](breaking-second-lives.md)
 
 ## Designs that have been replaced
 

@@ -93,3 +93,6 @@ Such path was raw already, and closures pin it. A robot that parks in view of ta
   A true sharp stop just before a pause was still doubted and covered (`second-lives`, seed 214). So was a step in the middle of one (seed 9104156). A skid now has to be beyond both its neighbours.
   And between two summed paths, whose pace the judge doesn't know, every doubtful step seemed to outrun them (seed 9104365); it no longer counts.
 - **A doubtful step lost its tie with a survey.** The twin world that we had argued for in seed 12000295 didn't exist: two true sightings were rejected as well, and the slip was better by a χ² of 1,195. The one cost has since replaced that rule.
+
+**A regression on the way.** The price of a released step was not scaled by the noise. Where every sigma was stated a third too small, releasing a step gained more than its price, so the
+stretch grew to the whole piece: 73 to 80 true steps of 80 were rejected, and tags were 138 mm off where 30 is right. `test_a_sweep_has_a_row_for_each_case` caught it. The price now has the fit's scale of noise.

@@ -38,8 +38,8 @@ class Outage(NamedTuple):
     credit: float  # The χ² that it is worth besides, for the ends at which odometry changes suddenly.
 
 
-def outage(chain: Chain, open_steps: Bools, misfit_of: Callable[[Chain], float]) -> Outage | None:
-    """The likeliest, unless that is a single step."""
+def outage(chain: Chain, open_steps: Bools, fit_of: Callable[[Chain], tuple[float, float]]) -> Outage | None:
+    """The likeliest, unless that is a single step. A fit gives its χ², and its scale of noise."""
     if len(opened := np.flatnonzero(open_steps)) < 2:
         return None
     start, stop = max(int(opened[0]) - _CONTEXT, 0), min(int(opened[-1]) + _CONTEXT, len(chain.steps))
@@ -57,7 +57,8 @@ def outage(chain: Chain, open_steps: Bools, misfit_of: Callable[[Chain], float])
     def misfit(first: int, last: int) -> float:
         if not (0 <= first < last <= len(open_steps) and open_steps[first:last].all()):
             return np.inf
-        return misfit_of(released(chain, np.arange(first, last))) + _STEP_PRICE * dof * (last - first)
+        left, scale = fit_of(released(chain, np.arange(first, last)))
+        return left + scale * _STEP_PRICE * dof * (last - first)
 
     # Where a turn has been missed, those ends are wrong. Fits move them, by a stride or to a sudden change.
     sudden = np.flatnonzero(credits)

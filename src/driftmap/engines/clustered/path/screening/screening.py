@@ -217,7 +217,7 @@ def _by_stretch(chain: Chain, open_steps: Bools, misfit: float, least: float) ->
     One tag on a vehicle fits as well, but wouldn't set off just as the odometry changes. Nor is it a stretch
     if only its two ends are at fault.
     """
-    if not (found := outage(chain, open_steps, lambda other: _fitted(other)[1])):
+    if not (found := outage(chain, open_steps, lambda other: _fitted(other)[1:])):
         return np.inf, NONE
     (first, last), scale = found.places[[0, -1]].tolist(), _fitted(released(chain, found.places))[2]
     most = min(least - scale * _margin(chain), misfit - scale * gate(chain.group.dof, FALSE_ALARM))
