@@ -25,3 +25,8 @@ It can't count a peer's closures to its poses, since only the lost notes knew of
 After a wipe, each later restart fetches the copies of the lives before the wipe again.
 
 **Tests.** `tests/engines/clustered/fleet/test_kept_ends.py`, and `test_forces_are_found_again_after_lost_notes_though_the_peer_is_dead`, which now has a third robot.
+
+**Forces that came back, under conditionals that could not take them up.** In seed 270 of `lost_disks.json` a robot on an old disk, with a log to pose 140, was 1.02 mrad off at pose 70.
+The first guess was that it lacked its ends, but they were whole and agreed with the peer's. Its lost life had made the pins' conditionals under no forces, from path up to pose 151, and such a conditional
+was never renewed, though the client may never post the rest again. Now a pin whose forces have changed is made again from the log that there is, if its correlation with the log's end is under 0.05. That gives 0.04 mrad.
+A pin nearer to the end still keeps its old conditional, since the lost path may move it more than the forces do.
