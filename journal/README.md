@@ -114,8 +114,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [What the page calls old, and whom it calls behind](page-ages.md)
 - [What the tools told an operator wrongly](operator-answers.md)
 
-## Checking
+## Checking, and the code itself
 
+- [Grouping the engine's modules by job](layout.md)
 - [The audit's batch solve](audit-batch.md)
 - [An audit of 25 million measurements](audit-scale.md)
 - [An audit that no one machine holds](audit-many-machines.md)

@@ -12,7 +12,6 @@ known issues, or one of these. The test for being here is that two worlds give a
 | an old disk leaves out its last poses, and other measurements under used `seq`s stall a robot | peers' evidence names measurements that no log has, so no batch solution over it exists |
 | what a lost disk had never shared is as old as its second post | a cut-off robot takes measurements in and is wiped, or else its client held them back. Every later input is equal, and the first post's time differs |
 | if both logs of one id are dead, clocks say which stands | two drives among strangers to each other, in either order, leave the same records but for their times |
-| another robot's closure to a new drive names the old id | it has only an id and a pose number, and both drives may have that pose |
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
 | a false measurement that nothing contradicts | the data are those of a mine in which it is true |
@@ -21,16 +20,22 @@ known issues, or one of these. The test for being here is that two worlds give a
 | two false surveys that agree, against one true prior | move the path and its tags to the surveys. The data are the same, the surveys are true and the prior is false, which is one mistake for two. `protection_m` is null for every place |
 | ranges alone from a straight or level path | the mirror image of the mine gives the same ranges. [The better fit is given](mirror-images.md), and error bars cover both |
 | a lift with nothing known beyond it | the data are those of a robot that parked out of sight of any tag, in a mine of one level ([false odometry](false-odometry.md)) |
-| wheels that spin unseen, against one prior or survey, or up to four closures from one spot | the data are those of sound wheels and that one false measurement, which is far more common. A stand is covered even then |
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
 | two mines with no surveys, no grid and the same spacing of tags | a day in one has the data of a day in the other, so `--from` takes it |
 | one or two old measurements in a new day | equal values that few are what two honest drives can give |
 | a lone closure between two frames counts as rejected | a false one gives the same data, and would put a whole frame in the wrong place |
 | a dead robot's part of an unsound sum stays out | a sum can't be taken apart, and the measurements died with their owner |
-| a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk, inside a raw piece with tags | a term or a piece has a few numbers for each tag, and its lost measurements hundreds. Change their noise so that it stays the same and the pin moves: the inputs are equal, and the closure needs another answer. [Where no answer would feel that](rough-pins.md), two tellings lose nothing. The status has the rest as `left_out` |
 | 503 on a locked log, and 429 under load | nothing may be acknowledged that is not on disk, and no queue is endless |
 | the audit passes 0.9995 of a sigma | that is the 0.1% of variance within which the interface counts two beliefs as one |
 | ages need clocks in step | a relayed age can't tell a clock's offset from a delay on the way, once its origin is gone |
 
 **Not limits,** though the manual had called them so: a fleet that is short of cores, raw path that grows with the shift, a link that works one way, and a ring of hinges. Another design could do better at each. Nor is `--from` on one machine only: that is a feature that was never built.
+
+**Argued as limits, but not proved.** [The check of the changed judges](check-of-changed-judges.md) found that each of these is at least partly just unsolved, so they are among the known issues.
+
+| case | the argument |
+| --- | --- |
+| wheels that spin unseen, against one prior or survey, or up to four closures from one spot | the data are those of sound wheels and that one false measurement, which is far more common. A stand is covered even then |
+| a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk, inside a raw piece with tags | a term or a piece has a few numbers for each tag, and its lost measurements hundreds. Change their noise so that it stays the same and the pin moves: the inputs are equal, and the closure needs another answer. [Where no answer would feel that](rough-pins.md), two tellings lose nothing. The status has the rest as `left_out` |
+| another robot's closure to a new drive names the old id | it has only an id and a pose number, and both drives may have that pose |
