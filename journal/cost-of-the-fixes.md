@@ -60,3 +60,6 @@ So they take back about a tenth of what the fixes cost, and neither has been run
 
 **Wrong guesses.** I expected a pass over the whole fleet in each step, or a record flooded with every piece, to be most of the cost. I found neither.
 The checksums led the profile, but on a real disk they are cheap. Taking them from the batches in memory would risk a checksum that differs from the log's, which casts a robot out, so I left them.
+
+**The whole main job** (fa7ea42, 15 minutes, seed 70419, one run on 32 idle cores) kept all five promises. It settled in 17.1 s, with 38 ms of CPU a robot-second, 80 MB and 5.4 kB a robot-second.
+Release 0.4.2 took 16.6 and 22 s, 37 and 50 ms, 72 MB and 4.7 kB on two other seeds. So the CPU is within the spread of seeds, while memory and bytes are 11% and 15% higher. The 31 to 37 s of the short shifts did not recur.
