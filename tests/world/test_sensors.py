@@ -37,6 +37,20 @@ def test_odometry_has_the_scale_error_and_the_gyro_bias_that_are_set(dimension):
     assert not shifts[1].truth().false
 
 
+def test_each_robot_draws_its_own_scale_error_and_gyro_bias():
+    exact = {"noise__understated": 0, "robots": 60, "duration_s": 2}
+    drawn = demo(**exact, noise__odometry_scale_spread=0.01, noise__heading_bias_spread=0.002)
+    true, measured = (
+        np.array([m.value for _, m in of_kind(shift, Odometry)]).reshape(60, -1, 3)
+        for shift in (demo(**exact), drawn)
+    )
+    lengths = [np.linalg.norm(steps[..., :2], axis=2).sum(axis=1) for steps in (true, measured)]
+    biases = 20 * GROUPS[2].difference(true, measured)[..., -1]
+    assert np.ptp(biases, axis=1) == pytest.approx(0, abs=1e-7)
+    assert biases[:, 0].std() == pytest.approx(0.002, rel=0.3)
+    assert (lengths[1] / lengths[0])[lengths[0] > 0].std() == pytest.approx(0.01, rel=0.3)
+
+
 def test_a_slip_spoils_one_step_by_the_size_that_is_set():
     shift = demo(outliers__slips_per_min=4, outliers__slip_m=3, outliers__slip_rad=0.5)
     changed = [

@@ -78,6 +78,9 @@ class NoiseSettings(Section, frozen=True):
     understated: Annotated[float, Meta(ge=0, le=100)] = 1.0  # The real noise over the stated noise.
     odometry_scale: Annotated[float, Meta(ge=0.1, le=10)] = 1.0  # The measured distance over the real one.
     heading_bias: Annotated[float, Meta(ge=-1, le=1)] = 0.0  # Of the gyro, in radians a second.
+    # The sigmas with which each robot's own scale and bias are drawn, about those two.
+    odometry_scale_spread: Annotated[float, Meta(ge=0, le=0.2)] = 0.0
+    heading_bias_spread: Annotated[float, Meta(ge=0, le=1)] = 0.0
 
 
 class OutlierSettings(Section, frozen=True):

@@ -85,6 +85,9 @@ class Stream:
         self._group, self._noise = world.routes.mine.group, world.scenario.noise
         self._hz = world.scenario.rates.poses_per_s
         self._bounds = world.planner.window_bounds(robot)
+        wheels, gyro = self._chance.generator("calibration").standard_normal(2)
+        self._scale = self._noise.odometry_scale * np.exp(wheels * self._noise.odometry_scale_spread)
+        self._bias_rad_s = self._noise.heading_bias + gyro * self._noise.heading_bias_spread
 
     def measurements(self, first_seq: int) -> Iterator[Measurement]:
         first_window, seq = self._seek(first_seq)
@@ -204,8 +207,8 @@ class Stream:
         group, poses, hz = self._group, earliest + np.arange(1, len(path)), self._hz
         sigma = self._sigma(group.dof, group.dim, self._noise.odometry_m, self._noise.odometry_rad)
         steps, errors = group.between(path[:-1], path[1:]), self._errors(sigma, "odometry", poses)
-        steps[:, : group.dim] *= self._noise.odometry_scale
-        errors[:, -1] += self._noise.heading_bias / hz
+        steps[:, : group.dim] *= self._scale
+        errors[:, -1] += self._bias_rad_s / hz
         if slips.any():  # The wheels spin, so the robot seems to go further ahead than it does.
             outliers, sides = self._world.scenario.outliers, self._chance.below(2, "slip side", poses[slips])
             errors[slips, 0] += outliers.slip_m
