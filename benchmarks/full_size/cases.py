@@ -1,4 +1,4 @@
-"""Each case is `underfold` with a few settings changed."""
+"""Each case but `deep` is `underfold` with a few settings changed."""
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -101,6 +101,7 @@ CASES = {
         compares_restarts=True,
         options=("--speed", "10", "--real-time", str(REAL_TIME_S)),
     ),
+    "deep": Case("a real mine in 3D, with 100 vehicles at work and fixed radios", scenario="deep"),
     "2000": Case("2,000 robots in 300 km, for 10 minutes", {"robots": "2000", "duration_s": "600"}),
 }
 

@@ -108,8 +108,12 @@ class Onlooker:
             (self._folder.path / FILE_NAME).write_bytes(msgspec.json.encode(self._seen))
 
     def _running(self) -> list[RobotEntry]:
-        fleet = self._fleet
-        return [r for r in fleet.robots if r.state == "running"] if fleet and fleet.feeding else []
+        is_feeding = self._fleet and self._fleet.feeding
+        return [robot for robot in self._vehicles() if robot.state == "running" and is_feeding]
+
+    def _vehicles(self) -> list[RobotEntry]:
+        """Fixed radios are asked nothing, and their CPU is counted as the vehicles'."""
+        return [robot for robot in self._fleet.robots if robot.role == "vehicle"] if self._fleet else []
 
     def _client(self, robot: RobotEntry) -> RobotClient:
         return RobotClient(robot.url, fleet_key=self._key, patience_s=0)
@@ -169,7 +173,7 @@ class Onlooker:
         robots_s = sum(cpu_s for pid, cpu_s in self._cpu_s.items() if pid in self._robot_pids)
         private_mb = [psutil.Process(robot.pid).memory_full_info().uss / 1e6 for robot in chosen]
         others_s = sum(self._cpu_s.values()) - robots_s
-        self._seen.loads.append(Load(at_s, shift_s, len(self._fleet.robots), robots_s, others_s, private_mb))
+        self._seen.loads.append(Load(at_s, shift_s, len(self._vehicles()), robots_s, others_s, private_mb))
         self._save()
 
     def _query_gap_s(self) -> float:

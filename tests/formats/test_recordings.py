@@ -75,7 +75,7 @@ def test_a_bad_recording_is_refused_before_anything_starts(write, tmp_path, name
 
 
 def test_a_name_that_is_nothing_lists_the_scenarios():
-    with pytest.raises(InputError, match="dmeo is no file, folder or scenario; try one of chaos, demo"):
+    with pytest.raises(InputError, match="dmeo is no file, folder or scenario; try one of chaos, deep"):
         open_source("dmeo")
 
 

@@ -9,7 +9,11 @@ from driftmap.model.source import LinkEvent
 from driftmap.world import load_scenario
 
 
-@pytest.mark.parametrize("name", CASES)
+def test_the_case_deep_is_that_scenario_unchanged():
+    assert (CASES["deep"].scenario, settings_of(CASES["deep"], {}, seed=1)) == ("deep", {})
+
+
+@pytest.mark.parametrize("name", [name for name in CASES if name != "deep"])
 def test_a_case_keeps_the_rates_noise_and_outliers_of_underfold(name):
     case, underfold = CASES[name], load_scenario("underfold")
     scenario = load_scenario(case.scenario, case.settings)

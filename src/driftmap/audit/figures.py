@@ -277,14 +277,17 @@ class Radio(msgspec.Struct):
 
 
 class Resources(msgspec.Struct):
-    """Per robot."""
+    """Per robot. Fixed radios are kept apart, or they would make the vehicles seem cheaper."""
 
     cpu_s: Spread | None
     memory_bytes: Spread | None
     by_robot: dict[int, tuple[float, int]]
+    station_cpu_s: Spread | None = None
+    station_memory_bytes: Spread | None = None
 
     @classmethod
     def of(cls, run: Observations) -> "Resources":
         by_robot = {robot: (float(u.cpu_s), int(u.memory_bytes)) for robot, u in run.usage.items()}
-        cpu_s, memory_bytes = np.array(list(by_robot.values())).reshape(-1, 2).T
-        return cls(Spread.of(cpu_s), Spread.of(memory_bytes), by_robot)
+        used, is_fixed = np.array([*by_robot.values()]).reshape(-1, 2), np.isin([*by_robot], run.stations)
+        cpu_s, memory_bytes = map(Spread.of, used[~is_fixed].T)
+        return cls(cpu_s, memory_bytes, by_robot, *map(Spread.of, used[is_fixed].T))

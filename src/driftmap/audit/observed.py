@@ -130,3 +130,4 @@ class Observations:
     settings: Mapping[str, object] = field(default_factory=dict)  # Copied into the report.
     failures: Sequence[str] = ()  # Such as a robot that crashed. Any one fails the run.
     notes: Sequence[str] = ()
+    stations: Sequence[int] = ()  # The robots that are fixed radios. They are judged as the others are.

@@ -17,7 +17,9 @@ def table(report: Report) -> str:
     rows = [(f"{v.promise} {TITLES[v.promise]}", f"{OUTCOMES[v.held]}: {v.detail}") for v in report.promises]
     rows += [("FAILED", failure) for failure in report.failures]
     rows += [("", ""), *figure_rows(report)]
-    heading = f"{report.name}: {report.robots} robots, {report.measurements:,} measurements"
+    robots = f"{report.robots - len(report.stations)} robots"
+    robots += f" and {len(report.stations)} fixed radios" if report.stations else ""
+    heading = f"{report.name}: {robots}, {report.measurements:,} measurements"
     return "\n".join([heading, "", *(f"{label:<{width}} {text}".rstrip() for label, text in rows)])
 
 
@@ -53,6 +55,10 @@ def _settling(report: Report) -> Iterator[Row]:
     ]
     more = f" and {len(groups) - _SHOWN} smaller" if len(groups) > _SHOWN else ""
     yield "Radio groups", f"{len(groups)}, of {', '.join(groups[:_SHOWN])}{more}" if groups else "none"
+    if report.stations:
+        group = next((group for group in times.groups if report.stations[0] in group), [])
+        reached, vehicles = set(group) - set(report.stations), report.robots - len(report.stations)
+        yield "In reach of the portal", f"{len(reached)} of {vehicles} vehicles, at the end"
     if report.staleness.seconds:
         yield "Staleness in mid-shift", _spread(report.staleness.seconds, "s")
 
@@ -106,6 +112,8 @@ def _costs(report: Report) -> Iterator[Row]:
         ("Shared channel's use", report.radio.channel_use, "%", 100.0),
         ("CPU per robot", report.resources.cpu_s, "s", 1.0),
         ("Memory per robot", report.resources.memory_bytes, "MB", 1e-6),
+        ("CPU per fixed radio", report.resources.station_cpu_s, "s", 1.0),
+        ("Memory per fixed radio", report.resources.station_memory_bytes, "MB", 1e-6),
         *((f"Time to {call}", spread, "ms", 1e3) for call, spread in report.latencies_s.items()),
     ]
     return ((label, _spread(spread, unit, scale)) for label, spread, unit, scale in spreads if spread)

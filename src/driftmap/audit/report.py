@@ -62,6 +62,7 @@ class Report(msgspec.Struct, kw_only=True):
     latencies_s: dict[str, figures.Spread | None]
     audit_s: float
     settings: dict[str, Any]
+    stations: list[int] = []  # Those of the robots that are fixed radios, the control room first.
 
     def to_json(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
@@ -182,6 +183,7 @@ class _Findings:
             latencies_s={call: figures.Spread.of(seconds) for call, seconds in run.latencies_s.items()},
             audit_s=time.perf_counter() - started_s,
             settings=dict(run.settings),
+            stations=list(run.stations),
         )
 
 

@@ -22,6 +22,10 @@ def robot(
     shared_channel: Annotated[
         bool, typer.Option("--shared-channel", help="Its radio takes turns on the air with all in range.")
     ] = False,
+    relay: Annotated[
+        bool,
+        typer.Option("--relay", help="Be a fixed radio, which measures nothing and solves only if asked."),
+    ] = False,
 ) -> None:
     """Run one robot by itself, with no simulator, until Ctrl-C.
 
@@ -46,6 +50,7 @@ def robot(
         peers=dict(map(_peer_from, peer or ())),
         fleet_key=options.fleet_key_from(key_file),
         shared_channel=shared_channel,
+        is_relay=relay,
     )
     serve(settings, lambda at: typer.echo(f"robot {robot_id} answers at {at.url}; UDP port {at.udp_port}"))
 

@@ -28,6 +28,7 @@ from driftmap.fleet.record import MachineRecord
 from driftmap.fleet.roll import Harm, Stage
 from driftmap.fleet.tasks import background
 from driftmap.formats import DataSet
+from driftmap.model.source import vehicles_of
 
 # Serves a machine's live page for as long as the block lasts, and gives its URL.
 PageServer = Callable[[Machine, aiohttp.ClientSession], contextlib.AbstractAsyncContextManager[str]]
@@ -65,7 +66,7 @@ class Course:
         """Go through a whole run. Returns every machine's record, if this one is to write the report."""
         async with self._under_way() as session:
             asker = Asker(self._crew, self._job.folder, self._clock, session)
-            watch = Watch(asker, self._crew, self._feeding, self._job.source.robots)
+            watch = Watch(asker, self._crew, self._feeding, self._job.source)
             meter = Meter(self._crew)
             async with background(meter.sweep()):
                 while (quiet_s := await self._settle(watch, settle_s)) is None:
@@ -238,9 +239,8 @@ class Course:
         return record
 
     async def _probe(self, asker: Asker, record: MachineRecord) -> None:
-        probes = Probes(
-            asker, self._crew, self._machine.airwaves, self._feeding, self._roll, len(self._job.source.robots)
-        )
+        vehicles = len(vehicles_of(self._job.source))
+        probes = Probes(asker, self._crew, self._machine.airwaves, self._feeding, self._roll, vehicles)
         self._progress.show("waiting for every robot to say that it has settled")
         settled = await probes.until_settled()
         record.planner_samples = await probes.planner_samples()

@@ -15,6 +15,7 @@ import msgspec
 
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
+from driftmap.model.source import Role
 from driftmap.system.clock import Pace
 from driftmap.system.databases import beside
 from driftmap.system.files import locked, named, own_part, remove, strays_in, sync_path
@@ -59,6 +60,7 @@ class RobotEntry(msgspec.Struct):
     pid: int
     state: RobotState
     folder: str
+    role: Role = "vehicle"
 
 
 class FleetFile(msgspec.Struct):

@@ -29,13 +29,14 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
     MAX_DEPTH,
     MAX_MEASUREMENT_BYTES,
+    Id,
     Measurement,
     decode_as_written,
     decode_object,
     encodable,
     excess_of,
 )
-from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written, truth_about
+from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written, stations_of, truth_about
 from driftmap.world import Radio
 from driftmap.world.grid import Grid
 
@@ -71,10 +72,11 @@ def _with_bulk(line: str) -> tuple[Measurement, bool]:
     return decode_object(_MEASUREMENTS, line), bool(is_bulky)
 
 
-class _Channel(msgspec.Struct, forbid_unknown_fields=True):
+class _Channel(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
     """`radio.json`: what no link event can say."""
 
     shared_channel: bool = False
+    stations: list[Id] = []
 
 
 class About(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
@@ -110,6 +112,9 @@ class Recording:
         )
         shared = self._radio.shared_channel
         self.shared_channel = saved.shared_channel if shared is None else shared
+        self.stations = list(dict.fromkeys(saved.stations))
+        for station in set(self.stations) - self._streams.keys():
+            raise InputError(f"{self._files['radio.json']}: station {station} needs an empty file in robots/")
         if robots not in (None, len(self.robots)):
             self._notes.add(self.name, f"it has {len(self.robots)} robots of its own, so --robots is unused")
         self._about = (
@@ -201,7 +206,9 @@ class Recording:
                 raise error_at(path, number, f"seq is {measurement.seq} where {seq} comes next")
             timeline.add(number, measurement)
         timeline.finish()
-        if not timeline.first_line:
+        if timeline.first_line and robot in self.stations:
+            raise InputError(f"{path}: radio.json makes this robot a station, and those measure nothing")
+        if not timeline.first_line and robot not in self.stations:
             self._notes.add(str(path), "the robot has no measurements")
         return timeline
 
@@ -275,8 +282,9 @@ def write_recording(
             count += _write_lines(unfinished / f"{robot}{suffix}", map(encodable, as_written(source, robot)))
         if (links := source.links()) is not None:
             _write_lines(folder / f"links{suffix}", links)
-        if getattr(source, "shared_channel", False):
-            (folder / "radio.json").write_bytes(msgspec.json.encode(_Channel(shared_channel=True)))
+        channel = _Channel(getattr(source, "shared_channel", False), [*stations_of(source)])
+        if channel != _Channel():
+            (folder / "radio.json").write_bytes(msgspec.json.encode(channel))
         if (known := about(source)) != About():
             (folder / "about.json").write_bytes(msgspec.json.encode(known))
         if faults := source.faults():

@@ -7,6 +7,8 @@ import msgspec
 
 from driftmap.model.measurements import Id, Measurement, postable
 
+Role = Literal["vehicle", "control_room", "relay"]
+
 
 class LinkEvent(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The state of the link between robots `a` and `b` from time `t` on, the same in both directions."""
@@ -20,6 +22,7 @@ class LinkEvent(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     reorder: float = 0.0
     delay: float = 0.0
     kbps: float = 100.0
+    wired: bool = False  # It takes no turn on a shared channel, and the radio's settings don't apply to it.
 
 
 class FaultEvent(msgspec.Struct, frozen=True):
@@ -73,6 +76,32 @@ class Source(Protocol):
 
     def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
         """The truth, if known; with `robots`, poses and false measurements of those robots only."""
+
+
+def stations_of(source: Source) -> Sequence[int]:
+    """Those of its robots that are fixed radios, if it has `stations`. The first is the control room."""
+    stations: Sequence[int] = getattr(source, "stations", ())
+    return stations
+
+
+def vehicles_of(source: Source) -> list[int]:
+    fixed = set(stations_of(source))
+    return [robot for robot in source.robots if robot not in fixed]
+
+
+def relays_of(source: Source) -> Sequence[int]:
+    """The stations that solve only when they are asked."""
+    return stations_of(source)[1:]
+
+
+def role_of(source: Source, robot: int) -> Role:
+    return (
+        "relay"
+        if robot in relays_of(source)
+        else "control_room"
+        if robot in stations_of(source)
+        else "vehicle"
+    )
 
 
 def as_written(source: Source, robot: int, first_seq: int = 0) -> Iterator[Measurement]:

@@ -128,8 +128,9 @@ class Links:
             return
         self._remember(self._random.choice(directions) if recipient is None else directions[0], datagram)
         if self._shared_channel:
-            self._send_on_shared_channel(directions, datagram, now_s)
-            return
+            if on_air := [direction for direction in directions if not direction.state.wired]:
+                self._send_on_shared_channel(on_air, datagram, now_s)
+            directions = [direction for direction in directions if direction.state.wired]
         for direction in directions:
             done_s = _sent_by(direction.busy_until_s, direction.state.kbps, datagram, now_s)
             if done_s is not None:
@@ -198,7 +199,8 @@ class Links:
         done_s = _sent_by(busy_until_s[sender], min(d.state.kbps for d in directions), datagram, now_s)
         if done_s is not None:
             took_s = done_s - max(busy_until_s[sender], now_s)
-            for robot in (sender, *self.neighbours(sender)):
+            hearers = (x for x in self.neighbours(sender) if not self._in_range[sender][x].state.wired)
+            for robot in (sender, *hearers):
                 if robot in busy_until_s:
                     busy_until_s[robot] = max(busy_until_s[robot], done_s)
                     self._air_s[robot] += took_s

@@ -19,8 +19,11 @@ class InlineRobot:
         fleet_key: bytes = b"",
         now_s: float = 0.0,
         shared_channel: bool = False,
+        is_relay: bool = False,
     ) -> None:
-        self.front, self.back = boot(robot, life, disk, engine_factory, fleet_key, now_s, shared_channel)
+        self.front, self.back = boot(
+            robot, life, disk, engine_factory, fleet_key, now_s, shared_channel, is_relay
+        )
 
     def post(self, body: bytes, wall_s: float) -> int:
         return self.front.post(body, wall_s)

@@ -139,11 +139,10 @@ class _Process:
     ) -> NoReturn:
         robot, life, key = self._settings.robot, secrets.randbits(32), self._settings.fleet_key.encode()
         disk = await threads.usual.run(partial(SqliteDisk, Path(self._settings.folder), robot))
+        manner = self._settings.shared_channel, self._settings.is_relay
         try:
             front, back = await threads.usual.run(
-                lambda: boot(
-                    robot, life, disk, factory, key, self._clock.steady_s, self._settings.shared_channel
-                )
+                lambda: boot(robot, life, disk, factory, key, self._clock.steady_s, *manner)
             )
         except DamagedArchiveError:
             disk.close()

@@ -15,12 +15,13 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     host: str = "127.0.0.1"
     http_port: int = 0
     udp_port: int = 0
-    # The radio is a relay on this machine or, for a robot run alone, its peers' UDP addresses by id.
+    # The radio is the simulator's or, for a robot run alone, its peers' UDP addresses by id.
     relay: Address | None = None
     peers: dict[int, Address] = {}
     # Signs datagrams. Off loopback it is required, and HTTP calls must carry it as a bearer token.
     fleet_key: str = ""
     shared_channel: bool = False  # Its radio takes turns on the air with all in range.
+    is_relay: bool = False  # It is a fixed radio: see `station.py`.
     crowded: bool = False  # It shares its cores with many other robots.
     # So many `seq`s were used in earlier shifts. Until it has them again, only its fleet's feeder may post.
     owed: int = 0

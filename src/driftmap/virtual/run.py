@@ -15,7 +15,7 @@ from driftmap.audit.report import Report, audit
 from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import DEFAULT_ENGINE
 from driftmap.formats import DataSet
-from driftmap.model.source import Source
+from driftmap.model.source import Source, relays_of, stations_of
 from driftmap.robot.log import Log
 from driftmap.virtual.fleet import CALM_S, VirtualFleet
 from driftmap.virtual.questions import ask, ask_all, read_back_of
@@ -49,7 +49,7 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
     source, timed = fleet.source, []
     for turn, when_s in enumerate(np.linspace(fleet.now_s, source.duration_s, MID_SHIFT_SAMPLES + 2)[1:-1]):
         fleet.run_until(float(when_s))
-        if up := fleet.up:
+        if up := [robot for robot in fleet.up if robot not in relays_of(source)]:
             answer = _ask(fleet, up[turn % len(up)])
             # The links' history doesn't show who was out of reach for being dead.
             since_s = max(host.running_since_s if host.running else math.inf for host in fleet.hosts.values())
@@ -73,7 +73,8 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
     counts.append((fleet.now_s, _bytes(fleet)))
     channel_use = [air_s / fleet.now_s for air_s in fleet.links.air_s().values()]
     link_changes, repeats = list(fleet.link_changes), replayed(fleet)
-    killed = fleet.up[len(fleet.up) // 2 :][:1]
+    with_logs = [robot for robot in fleet.up if robot not in stations_of(source)]
+    killed = with_logs[len(with_logs) // 2 :][:1]
     repeats += [repeat for robot in killed for repeat in _restarted(fleet, robot)]
     return Observations(
         source.name,
@@ -94,6 +95,7 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         traffic=_traffic(counts),
         traffic_series=[(at_s, sum(sent.values())) for at_s, sent in counts],
         channel_use=channel_use,
+        stations=stations_of(source),
     )
 
 

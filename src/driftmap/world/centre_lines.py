@@ -2,10 +2,10 @@
 
 import gzip
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, Any, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -27,6 +27,7 @@ ROUND_M = 4 * SNAP_M  # A line that is back at a spot after so long has gone rou
 LONGEST_M = 2e6
 YES, NO = ("true", "t", "yes", "y", "1", "1.0"), ("false", "f", "no", "n", "0", "0.0", "none", "")
 
+Found = TypeVar("Found")
 Position = Annotated[list[Annotated[float, msgspec.Meta(ge=-1e8, le=1e8)]], msgspec.Meta(min_length=2)]
 
 
@@ -54,6 +55,7 @@ class Drawing(NamedTuple):
     notes: list[str]
     lines: list[Tunnel]  # In metres, as they were drawn.
     meetings: Floats  # The spots, other than their ends, at which those join.
+    radios: list[tuple[int, Floats]]  # Each one's feature, and its place in metres. A missing height is NaN.
 
 
 class _Network(NamedTuple):
@@ -74,7 +76,8 @@ def read_drawing(path: Path, dimension: int, join_crossings: bool, plain: bool =
 
 
 def _read(path: Path, dimension: int, join_crossings: bool, plain: bool) -> Drawing:
-    lines, grid, notes = _lines_of(path, dimension, plain)
+    root = _root_of(path)
+    lines, grid, notes = _lines_of(root, dimension, plain)
     length_m = sum(line.chainage_m[-1] for line in lines)
     if not SNAP_M < length_m <= LONGEST_M:
         raise InputError(f"it has {length_m:g} m of tunnel; are its units metres?")
@@ -101,27 +104,40 @@ def _read(path: Path, dimension: int, join_crossings: bool, plain: bool) -> Draw
         notes.append(
             f"{network.apart_m:,.0f} of {length_m:,.0f} m of tunnel can't be reached from the portal"
         )
-    return Drawing(network.tunnels, grid, notes, lines, network.meetings)
+    return Drawing(network.tunnels, grid, notes, lines, network.meetings, _radios_of(root, grid))
 
 
-def _lines_of(path: Path, dimension: int, plain: bool) -> tuple[list[Tunnel], Grid | None, list[str]]:
-    """In metres."""
+def _root_of(path: Path) -> _Node:
     if path.name.lower().endswith((".dxf", ".dxf.gz")):
         raise InputError(f"a DXF must first become GeoJSON, as with GDAL: ogr2ogr mine.geojson {path.name}")
     with (gzip.open if path.suffix.lower() == ".gz" else open)(path, "rt", encoding="utf-8-sig") as file:
         text = file.read()
     try:
-        root = msgspec.json.decode(text, type=_Node)
+        return msgspec.json.decode(text, type=_Node)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InputError(json_flaw(error, text)) from None
-    drawn: list[Tunnel] = []
-    features = []
+
+
+def _numbered(root: _Node, find: Callable[[_Node], Iterator[Found]]) -> Iterator[tuple[int, Found]]:
+    """What is found in each feature, with that feature's number."""
     for number, feature in enumerate(root.features or [root], 1):
         try:
-            drawn += (found := list(_lines_in(feature)))
+            yield from ((number, found) for found in find(feature))
         except (InputError, msgspec.ValidationError) as error:
             raise InputError(f"feature {number}: {error}") from None
-        features += [number] * sum(len(line.points) for line in found)
+
+
+def _radios_of(root: _Node, grid: Grid | None) -> list[tuple[int, Floats]]:
+    return [
+        (number, np.where(np.isnan(spot), spot, grid.to_metres(np.nan_to_num([spot]))[0]) if grid else spot)
+        for number, spot in _numbered(root, _radios_in)
+    ]
+
+
+def _lines_of(root: _Node, dimension: int, plain: bool) -> tuple[list[Tunnel], Grid | None, list[str]]:
+    """In metres."""
+    found = list(_numbered(root, _lines_in))
+    drawn, features = [line for _, line in found], [number for number, line in found for _ in line.points]
     if not drawn:
         raise InputError("it has no LineString")
     points = np.concatenate([line.points for line in drawn])
@@ -163,22 +179,41 @@ def _network(legs: list[Tunnel], join_crossings: bool, plain: bool) -> _Network:
     return _Network(tunnels, meetings, crossings, apart_m, len(tunnels) - len(spots) + count)
 
 
-def _lines_in(node: _Node, haulage: bool = False) -> Iterator[Tunnel]:
+def _marked(node: _Node, mark: str, is_marked: bool = False) -> Iterator[tuple[_Node, bool]]:
+    """The node and all within it, each with that property, which a child inherits."""
     for name, value in (node.properties or {}).items():
-        if name.strip().lower() == "haulage":
+        if name.strip().lower() == mark:
             if (word := str(value).strip().lower()) not in YES + NO:
                 raise InputError(f"{name} is {value!r}; write true or false")
-            haulage = word in YES
+            is_marked = word in YES
     for child in [*node.features, *node.geometries, *([node.geometry] if node.geometry else [])]:
-        yield from _lines_in(child, haulage)
-    if node.type in ("LineString", "MultiLineString"):
-        lines = [node.coordinates] if node.type == "LineString" else node.coordinates
-        for line in filter(None, msgspec.convert(lines, list[list[Position]])):
-            if len(line) == 1:
-                raise InputError("a line has only one point")
-            yield Tunnel(np.array([[*position, np.nan][:3] for position in line]), haulage)
-    elif node.type in ("Polygon", "MultiPolygon"):
-        raise InputError(f"a {node.type} is an outline, and centre lines are needed")
+        yield from _marked(child, mark, is_marked)
+    yield node, is_marked
+
+
+def _lines_in(feature: _Node) -> Iterator[Tunnel]:
+    for node, haulage in _marked(feature, "haulage"):
+        if node.type in ("LineString", "MultiLineString"):
+            lines = [node.coordinates] if node.type == "LineString" else node.coordinates
+            for line in filter(None, msgspec.convert(lines, list[list[Position]])):
+                if len(line) == 1:
+                    raise InputError("a line has only one point")
+                yield Tunnel(_in_space(line), haulage)
+        elif node.type in ("Polygon", "MultiPolygon"):
+            raise InputError(f"a {node.type} is an outline, and centre lines are needed")
+
+
+def _radios_in(feature: _Node) -> Iterator[Floats]:
+    if (feature.geometry or feature).type.endswith("LineString"):
+        return  # Its column of that name may say anything, such as which system covers it.
+    for node, is_radio in _marked(feature, "radio"):
+        if is_radio and node.type in ("Point", "MultiPoint"):
+            spots = [node.coordinates] if node.type == "Point" else node.coordinates
+            yield from _in_space(msgspec.convert(spots, list[Position]))
+
+
+def _in_space(positions: list[list[float]]) -> Floats:
+    return np.array([[*position, np.nan][:3] for position in positions])
 
 
 def _grid_of(crs: _Crs | None, points: Floats, has_depths: bool) -> tuple[Grid | None, list[str]]:

@@ -31,7 +31,7 @@ def _random_faults(
     if settings.every_s is None:
         return []
     free_from_s = np.zeros(scenario.robots)
-    free_from_s[[fault.robot for fault in planned]] = np.inf  # These get no other fault.
+    free_from_s[[x.robot for x in planned if x.robot < scenario.robots]] = np.inf  # These get no other.
     while (t := round(t + settings.every_s * rng.uniform(0.5, 1.5), 3)) < scenario.duration_s:
         back_s = round(t + settings.down_s * rng.uniform(0.2, 1.8), 3)
         free = np.flatnonzero(free_from_s < t)

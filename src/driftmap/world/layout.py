@@ -27,7 +27,7 @@ class Tunnel:
 
     points: Floats
     haulage: bool = False
-    level: int | None = None  # Of a generated mine, from 0 at the top. A ramp has none.
+    level: int | None = None  # Of a generated mine, in drops below the portal. A ramp has none.
 
     @property
     def chainage_m(self) -> Floats:
@@ -76,7 +76,7 @@ def _level(scenario: Scenario, length_m: float, rng: np.random.Generator) -> lis
     for i, (a, b) in enumerate(edges):
         is_straight = i < main or abs(a[0] - b[0]) + abs(a[1] - b[1]) > 1
         bends = np.zeros(2) if is_straight else rng.uniform(-0.05, 0.05, 2)
-        tunnels.append(Tunnel(_curve(place[a], place[b], bends), haulage=i < main and i // block % 2 == 0))
+        tunnels.append(Tunnel(curve(place[a], place[b], bends), haulage=i < main and i // block % 2 == 0))
     scale = length_m / sum(tunnel.chainage_m[-1] for tunnel in tunnels)
     return [Tunnel(tunnel.points * scale, tunnel.haulage) for tunnel in tunnels]
 
@@ -108,7 +108,7 @@ def _cross_cuts(
     return [free[i] for i in rng.permutation(len(free))[:count]]
 
 
-def _curve(start: Floats, end: Floats, bends: Floats) -> Floats:
+def curve(start: Floats, end: Floats, bends: Floats) -> Floats:
     along, chord = np.linspace(0, 1, 257)[:, None], end - start
     aside = bends[0] * np.sin(np.pi * along) + bends[1] * np.sin(2 * np.pi * along)
     return start + along * chord + aside * np.array([-chord[1], chord[0], 0.0])

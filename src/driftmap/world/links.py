@@ -14,15 +14,18 @@ from driftmap.model.source import LinkEvent
 from driftmap.world.chance import Chance
 from driftmap.world.routes import Routes
 from driftmap.world.scenario import Partition, RadioSettings, Scenario
+from driftmap.world.stations import ROUNDING_M, Stations
 
 RANGE_CHECK_S = 2.0
 TICKS_PER_FLAP = 8  # Links flap out of step with each other, to this resolution.
 
 
 class Links:
-    """A pair of robots `a < b` is the one number `a · robots + b`."""
+    """The vehicles and then the stations are counted from 0. A pair `a < b` is the number `a · count + b`."""
 
-    def __init__(self, scenario: Scenario, routes: Routes, chance: Chance) -> None:
+    def __init__(self, scenario: Scenario, routes: Routes, stations: Stations, chance: Chance) -> None:
+        self._stations, self._ids = stations, [*range(scenario.robots), *stations.ids]
+        self._wires = (scenario.robots + stations.wires) @ [len(self._ids), 1]
         self._scenario, self._radio, self._routes, self._chance = scenario, scenario.radio, routes, chance
         self._cuts = [
             (scenario.time_of(cut.from_s), scenario.time_of(cut.until_s), self._sides(cut))
@@ -30,11 +33,11 @@ class Links:
         ]
 
     def events(self) -> Iterator[LinkEvent]:
-        radio, robots = self._radio, self._scenario.robots
+        radio, wires = self._radio, set(self._wires.tolist())
         quality = (radio.loss, radio.duplicate, radio.reorder, radio.delay_s, radio.kbps)
         were_up = np.empty(0, dtype=np.int64)
         for times in self._moments():
-            near = self._in_range(times[0])
+            near = np.union1d(self._in_range(times[0]), self._wires)
             pairs = np.union1d(near, were_up)
             up = self._working(pairs, times[:, None]) & np.isin(pairs, near, assume_unique=True)
             before = np.isin(pairs, were_up, assume_unique=True)
@@ -42,8 +45,11 @@ class Links:
             for t, pair, is_up in zip(
                 times[when].tolist(), pairs[which].tolist(), up[when, which], strict=True
             ):
-                a, b = divmod(pair, robots)
-                yield LinkEvent(t, a, b, True, *quality) if is_up else LinkEvent(t, a, b, False)
+                a, b = (self._ids[end] for end in divmod(pair, len(self._ids)))
+                if is_up and pair in wires:
+                    yield LinkEvent(t, a, b, True, kbps=self._scenario.stations.backbone_kbps, wired=True)
+                else:
+                    yield LinkEvent(t, a, b, True, *quality) if is_up else LinkEvent(t, a, b, False)
             were_up = pairs[up[-1]]
 
     def _moments(self) -> Iterator[Floats]:
@@ -57,29 +63,32 @@ class Links:
         yield np.array([end_s])
 
     def _places(self, t: float) -> tuple[Ints, Floats]:
-        return self._routes.places(np.arange(self._scenario.robots), np.full(self._scenario.robots, t))
+        vehicles = self._scenario.robots
+        tunnel, along_m = self._routes.places(np.arange(vehicles), np.full(vehicles, t))
+        return np.r_[tunnel, self._stations.tunnel], np.r_[along_m, self._stations.along_m]
 
     def _in_range(self, t: float) -> Ints:
         """No way through the tunnels is shorter than a straight line, so only those pairs are measured."""
         mine, (tunnel, along_m) = self._routes.mine, self._places(t)
         positions = mine.pose_at(tunnel, along_m)[:, : mine.group.dim]
         a, b = KDTree(positions).query_pairs(self._radio.range_m + 1, output_type="ndarray").T
-        near = mine.distances_m(tunnel, along_m, a, b) <= self._radio.range_m
-        return a[near] * self._scenario.robots + b[near]
+        near = mine.distances_m(tunnel, along_m, a, b) <= self._radio.range_m + 2 * ROUNDING_M
+        return a[near] * len(self._ids) + b[near]
 
     def _working(self, pairs: Ints, t: Floats) -> Bools:
-        """(times, pairs): whether the link is neither flapping down, out nor cut."""
+        """(times, pairs): whether the link is neither flapping down, out nor cut. A wire can only be cut."""
         down = interrupted(self._radio, self._chance, pairs, t, self._scenario.duration_s)
-        a, b = np.divmod(pairs, self._scenario.robots)
+        down &= ~np.isin(pairs, self._wires)
+        a, b = np.divmod(pairs, len(self._ids))
         for from_s, until_s, side in self._cuts:
             down |= (from_s <= t) & (t < until_s) & (side[a] != side[b])
         return ~down
 
     def _sides(self, cut: Partition) -> Ints:
         """Each robot's side. Fragments are neighbourhoods, by where the robots are when the cut ends."""
-        robots = self._scenario.robots
+        robots = len(self._ids)
         if cut.robots:
-            return np.isin(np.arange(robots), cut.robots).astype(np.int64)
+            return np.isin(self._ids, cut.robots).astype(np.int64)
         a, b = np.triu_indices(robots, 1)
         places = self._places(min(self._scenario.time_of(cut.until_s), self._scenario.duration_s))
         gaps = coo_array((1 + self._routes.mine.distances_m(*places, a, b), (a, b)), shape=(robots, robots))

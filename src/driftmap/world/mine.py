@@ -50,13 +50,16 @@ class Mine:
         return self.group.retract(self._cell_poses[cell], self._cell_arcs[cell] * part[:, None])
 
     def nearest(self, points: Floats) -> tuple[Ints, Floats, Floats]:
-        """For each point: a tunnel, the distance along it to the nearest cell, and how far off that is."""
-        gap_m, cell = KDTree(self._cell_poses[:, : self.group.dim]).query(points)
+        """For each point: a tunnel, the distance along it to the nearest cell, and how far off that is.
+
+        Points with no height are compared in plan.
+        """
+        gap_m, cell = KDTree(self._cell_poses[:, : points.shape[1]]).query(points)
         tunnel = np.searchsorted(self.first_cells, cell, side="right") - 1
         return tunnel, (cell - self.first_cells[tunnel]) * (self.lengths_m / self.cell_counts)[tunnel], gap_m
 
     @cached_property
-    def _junction_distances_m(self) -> Floats:
+    def junction_distances_m(self) -> Floats:
         # A sparse matrix would add up two tunnels between the same junctions, so keep the shorter.
         by_length = np.argsort(self.lengths_m)
         pairs, first = np.unique(np.sort(self.ends[by_length], axis=1), axis=0, return_index=True)
@@ -67,7 +70,7 @@ class Mine:
     def distances_m(self, tunnel: Ints, along_m: Floats, a: Ints, b: Ints) -> Floats:
         """The shortest way through the tunnels between places `a[i]` and `b[i]` of the given ones."""
         ends, to_ends_m = self.ends[tunnel].T, np.stack([along_m, self.lengths_m[tunnel] - along_m])
-        between_m = self._junction_distances_m[ends[:, None, a], ends[None, :, b]]
+        between_m = self.junction_distances_m[ends[:, None, a], ends[None, :, b]]
         round_m = (to_ends_m[:, None, a] + between_m + to_ends_m[None, :, b]).min(axis=(0, 1))
         return np.minimum(round_m, np.where(tunnel[a] == tunnel[b], np.abs(along_m[a] - along_m[b]), np.inf))
 

@@ -45,7 +45,8 @@ class Radio:
         if events is None:
             events = (LinkEvent(0.0, a, b, True) for a, b in itertools.combinations(robots, 2))
         events = (
-            msgspec.structs.replace(event, **self._qualities) if event.up else event for event in events
+            msgspec.structs.replace(event, **self._qualities) if event.up and not event.wired else event
+            for event in events
         )
         return self._with_interruptions(events, robots, end_s) if unsteady else events
 
@@ -69,7 +70,7 @@ class Radio:
             pairs = np.fromiter(due, np.int64)
             down = interrupted(self._radio, self._chance, pairs, np.array([[t]]), end_s)[0].tolist()
             for (pair, event), is_down in zip(due.items(), down, strict=True):
-                if event.up and not is_down:
+                if event.up and (event.wired or not is_down):
                     if told.get(pair) != event:
                         told[pair] = event
                         yield msgspec.structs.replace(event, t=t)

@@ -4,7 +4,7 @@ A route is a list of legs, each one tunnel driven end to end and followed by a t
 is one binary search and one interpolation away. Robot 0 starts at the portal. By default the others *end* the
 shift at posts spread along the tunnels, and their routes are drawn backwards from there: the fleet wanders
 freely in mid-shift, yet the radio range that connects it at the end is known, whatever the seed and the
-duration.
+duration. Vehicles that stop to load work haul cycles instead: see `haulage.py`.
 """
 
 import heapq
@@ -12,6 +12,7 @@ import heapq
 import numpy as np
 
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.world.haulage import Haulage
 from driftmap.world.mine import Mine
 from driftmap.world.scenario import Scenario
 
@@ -27,12 +28,16 @@ class Routes:
         self.stop_s = stop_s
         self.mine, robots, duration_s = mine, scenario.robots, scenario.duration_s
         speeds = scenario.rates.speed_m_s * rng.uniform(1 - SPEED_SPREAD, 1 + SPEED_SPREAD, robots)
-        traffic = np.where(mine.haulage, scenario.mine.haulage_traffic, 1.0)
-        mouths, driven_m = _posts(mine, traffic, robots - 1, rng)
-        first_mouths, first_enter_s = np.r_[0, mouths], -np.r_[0.0, driven_m] / speeds
-        robot, mouth, enter_s = _walks(mine, traffic, first_mouths, first_enter_s, speeds, duration_s, rng)
+        if scenario.rates.loading_s:
+            robot, mouth, enter_s, turn_s = Haulage(scenario, mine).legs(speeds, rng)
+        else:
+            traffic = np.where(mine.haulage, scenario.mine.haulage_traffic, 1.0)
+            mouths, driven_m = _posts(mine, traffic, robots - 1, rng)
+            firsts = np.r_[0, mouths], -np.r_[0.0, driven_m] / speeds
+            robot, mouth, enter_s = _walks(mine, traffic, *firsts, speeds, duration_s, rng)
+            turn_s = np.full(len(robot), TURN_S)
         drive_s = mine.lengths_m[mouth // 2] / speeds[robot]
-        mirrored = (robot > 0) & (scenario.evenly_spread_at == "end")
+        mirrored = (robot > 0) & (scenario.evenly_spread_at == "end" and not scenario.rates.loading_s)
         enter_s = np.where(mirrored, duration_s - enter_s - drive_s, enter_s)
         order = np.lexsort((enter_s, robot))
         self.robot: Ints = robot[order]
@@ -41,7 +46,9 @@ class Routes:
         self.enter_s: Floats = enter_s[order]
         self.leave_s: Floats = (enter_s + drive_s)[order]
         self.speed_m_s: Floats = speeds[self.robot]
-        self.span_s = duration_s + 2 * TURN_S  # Sorting by `group · span_s + time` keeps groups apart.
+        self._turn_s = turn_s[order]
+        # Sorting by `group · span_s + time` keeps groups apart.
+        self.span_s = max(duration_s + 2 * TURN_S, float(enter_s.max()) + TURN_S)
         self._keys = self.robot * self.span_s + np.maximum(self.enter_s, -1.0)
         self._lanes = _lanes(mine)
         legs = np.arange(len(order))
@@ -70,7 +77,7 @@ class Routes:
     def poses(self, robot: Ints | int, t: Floats) -> Floats:
         t = np.minimum(t, self.stop_s[robot])
         leg = self.leg_at(robot, t)
-        poses, turned = self._on_leg(leg, t), (t - self.leave_s[leg]) / TURN_S
+        poses, turned = self._on_leg(leg, t), np.minimum((t - self.leave_s[leg]) / self._turn_s[leg], 1.0)
         if (turning := turned > 0).any():
             poses[turning] = self.mine.group.retract(
                 poses[turning], self._turns[leg[turning]] * turned[turning, None]

@@ -13,7 +13,7 @@ from msgspec import Meta, field
 from driftmap.model.errors import InputError, json_flaw
 
 BUILT_IN = Path(__file__).parent / "scenarios"
-TUNNEL_PER_ROBOT_M = 150.0
+CONTROL_ROOM = 10_000  # The id of the fixed radio at the portal. The others count on from it.
 
 Share = Annotated[float, Meta(ge=0, le=1)]
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
@@ -29,8 +29,9 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class MineSettings(Section, frozen=True):
     seed: Seed | None = None  # Of the tunnels, the tags and their surveys. Unset, it is the shift's.
-    layout: Literal["network", "straight"] = "network"
+    layout: Literal["network", "straight", "decline"] = "network"
     length_m: Annotated[float, Meta(ge=20, le=2e6)] | None = None  # Unset, it grows with the fleet.
+    per_robot_m: Annotated[float, Meta(ge=20, le=1e4)] = 150.0
     tunnel_m: Annotated[float, Meta(ge=20, le=1e4)] = 180.0
     loops_per_km: Annotated[float, Meta(ge=0, le=100)] = 0.8
     levels: Annotated[int, Meta(ge=1, le=50)] = 1
@@ -58,6 +59,9 @@ class ControlSettings(Section, frozen=True):
 
 class RateSettings(Section, frozen=True):
     speed_m_s: Annotated[float, Meta(ge=0.01, le=30)] = 1.0
+    loading_s: Annotated[float, Meta(ge=0, le=1e5)] = (
+        0.0  # At each stop of a haul cycle. With 0, they wander.
+    )
     poses_per_s: Annotated[float, Meta(ge=0.1, le=200)] = 20.0
     sightings: Share = 1.0  # The chance that a tag in view is sighted from a pose.
     closures_per_min: Annotated[float, Meta(ge=0, le=6000)] = 25.0
@@ -111,6 +115,13 @@ class RadioSettings(Section, frozen=True):
     shared_channel: bool = False
 
 
+class StationSettings(Section, frozen=True):
+    """Fixed radios. Zero means none, and no backbone."""
+
+    spacing_m: Annotated[float, Meta(ge=0, le=1e7)] = 0.0
+    backbone_kbps: Annotated[float, Meta(ge=0, le=1e7)] = 0.0
+
+
 class Partition(Section, frozen=True):
     """Cuts `robots` off from the rest or, without them, cuts the fleet into `fragments`."""
 
@@ -138,7 +149,7 @@ class Scenario(Section, frozen=True):
     name: str = "scenario"
     description: str = ""
     seed: Seed = 0
-    robots: Annotated[int, Meta(ge=1, le=10_000)] = 24
+    robots: Annotated[int, Meta(ge=1, le=CONTROL_ROOM)] = 24
     duration_s: Annotated[float, Meta(gt=0, le=1e6)] = 300.0
     dimension: Literal[2, 3] = 2
     evenly_spread_at: Literal["start", "end"] = "end"
@@ -149,12 +160,20 @@ class Scenario(Section, frozen=True):
     noise: NoiseSettings = field(default_factory=NoiseSettings)
     outliers: OutlierSettings = field(default_factory=OutlierSettings)
     radio: RadioSettings = field(default_factory=RadioSettings)
+    stations: StationSettings = field(default_factory=StationSettings)
     partitions: tuple[Partition, ...] = ()
     faults: FaultSettings = field(default_factory=FaultSettings)
 
     @property
     def length_m(self) -> float:
-        return self.mine.length_m or self.robots * TUNNEL_PER_ROBOT_M
+        return self.mine.length_m or self.robots * self.mine.per_robot_m
+
+    def named_robots(self) -> list[tuple[str, int]]:
+        """Those that faults and partitions name, each with its key."""
+        named = [(f"faults.script[{i}].robot", fault.robot) for i, fault in enumerate(self.faults.script)]
+        return named + [
+            (f"partitions[{i}].robots", x) for i, cut in enumerate(self.partitions) for x in cut.robots
+        ]
 
     def time_of(self, moment: float | Literal["end", "never"]) -> float:
         """Seconds from the start. Nothing happens after the measurements stop."""
@@ -244,12 +263,12 @@ def _check_together(scenario: Scenario) -> None:
         raise InputError("mine.levels: more than one level needs dimension = 3")
     if len(scenario.mine.origin) not in (0, scenario.dimension):
         raise InputError(f"mine.origin: expected {scenario.dimension} coordinates")
-    named = [(f"faults.script[{i}].robot", [fault.robot]) for i, fault in enumerate(scenario.faults.script)]
-    named += [(f"partitions[{i}].robots", list(cut.robots)) for i, cut in enumerate(scenario.partitions)]
-    for key, robots in named:
-        if max(robots, default=0) >= scenario.robots:
-            raise InputError(f"{key}: there is no robot {max(robots)} in a fleet of {scenario.robots}")
-    unscripted = scenario.robots - len({fault.robot for fault in scenario.faults.script})
+    if scenario.mine.layout == "decline" and scenario.dimension == 2 and not scenario.mine.centre_lines:
+        raise InputError("mine.layout: a decline needs dimension = 3")
+    for key, robot in scenario.named_robots():
+        if scenario.robots <= robot < CONTROL_ROOM:
+            raise InputError(f"{key}: there is no robot {robot} in a fleet of {scenario.robots}")
+    unscripted = len(set(range(scenario.robots)) - {fault.robot for fault in scenario.faults.script})
     if scenario.faults.dead_batteries > unscripted:
         raise InputError(f"faults.dead_batteries: only {unscripted} robots have no scripted fault")
     for i, cut in enumerate(scenario.partitions):

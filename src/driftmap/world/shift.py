@@ -10,11 +10,13 @@ import numpy as np
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
+from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Truth
 from driftmap.world.centre_lines import read_drawing
 from driftmap.world.chance import Chance
 from driftmap.world.closures import ClosurePlanner
+from driftmap.world.decline import decline_tunnels
 from driftmap.world.faults import battery_ends_s, fault_events
 from driftmap.world.grid import Grid
 from driftmap.world.headings import HEIGHTS_M
@@ -23,6 +25,7 @@ from driftmap.world.links import Links
 from driftmap.world.mine import Mine
 from driftmap.world.routes import Routes
 from driftmap.world.scenario import OutlierSettings, Scenario
+from driftmap.world.stations import hang_stations
 from driftmap.world.stream import Sighted, Stream, World
 from driftmap.world.tags import Tags
 
@@ -35,7 +38,6 @@ class Shift:
     def __init__(self, scenario: Scenario, hung: Mapping[int, list[float]] | None = None) -> None:
         """`hung` is where earlier shifts have left their tags, by id. A drawn mine keeps them."""
         self.scenario, self.name, self.duration_s = scenario, scenario.name, scenario.duration_s
-        self.robots: Sequence[int] = list(range(scenario.robots))
         self.shared_channel = scenario.radio.shared_channel
         chance = Chance(scenario.seed)
         digging = chance if scenario.mine.seed is None else Chance(scenario.mine.seed)
@@ -43,13 +45,22 @@ class Shift:
         self.notes: list[str] = []
         drawing = None
         if scenario.mine.centre_lines is None:
-            tunnels = generated_tunnels(scenario, digging.generator("layout"))
+            dig = decline_tunnels if scenario.mine.layout == "decline" else generated_tunnels
+            tunnels = dig(scenario, digging.generator("layout"))
         else:
             path, plain = Path(scenario.mine.centre_lines), scenario.tags.along == "tunnels"
             drawing = read_drawing(path, scenario.dimension, scenario.mine.join_crossings, plain)
             tunnels, grid, self.notes = drawing.tunnels, drawing.grid, drawing.notes
             self.grid = grid and msgspec.structs.replace(grid, origin=scenario.mine.origin)
         self.mine = Mine(GROUPS[scenario.dimension], tunnels)
+        self._stations = hang_stations(scenario.stations, self.mine, drawing.radios if drawing else [])
+        self.stations = self._stations.ids
+        self.robots: Sequence[int] = [*range(scenario.robots), *self.stations]
+        for key, robot in scenario.named_robots():
+            if robot not in self.robots:
+                raise InputError(f"{key}: there is no robot {robot}, among {len(self.stations)} fixed radios")
+        if scenario.stations.backbone_kbps and not self.stations:
+            self.notes.append("the mine has no fixed radios, so stations.backbone_kbps is unused")
         stop_s = battery_ends_s(scenario, chance.generator("batteries"))
         routes = Routes(scenario, self.mine, stop_s, chance.generator("routes"))
         tags = Tags(scenario, self.mine, digging, drawing, hung)
@@ -71,14 +82,16 @@ class Shift:
         )
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
-        return Stream(self._world, robot).measurements(first_seq)
+        return iter(()) if robot in self.stations else Stream(self._world, robot).measurements(first_seq)
 
     def sightings(self, robot: int, stretch: int) -> Sighted | None:
         """Of a log's stretches 0, 1..., and None after the last. They cost far less than the measurements."""
-        return Stream(self._world, robot).sightings(stretch)
+        return None if robot in self.stations else Stream(self._world, robot).sightings(stretch)
 
     def links(self) -> Iterator[LinkEvent]:
-        return Links(self.scenario, self._world.routes, self._world.chance.of("links")).events()
+        return Links(
+            self.scenario, self._world.routes, self._stations, self._world.chance.of("links")
+        ).events()
 
     def faults(self) -> Sequence[FaultEvent]:
         return fault_events(self.scenario, self._world.routes.stop_s, self._world.chance.generator("faults"))
@@ -95,6 +108,8 @@ class Shift:
             second_places=by_id(tags.positions, tags.is_twin | np.isfinite(world.moves.at_s)),
         )
         for robot in self.robots if robots is None else robots:
+            if robot in self.stations:
+                continue
             poses = np.arange(0, world.planner.pose_counts[robot], SNAPSHOT_POSE_STEP)
             truth.poses[robot] = dict(
                 zip(poses.tolist(), self.true_poses(robot, poses).tolist(), strict=True)
@@ -108,8 +123,9 @@ class Shift:
 
     def positions(self, t: float | Floats) -> Floats:
         """Where each robot really is, at one time or each at its own. Robots stand still after the end."""
-        times = np.full(len(self.robots), np.clip(t, 0.0, self.duration_s))
-        poses = self._world.routes.poses(np.arange(len(self.robots)), times)
+        times = np.full(len(self.robots), np.clip(t, 0.0, self.duration_s))[: self.scenario.robots]
+        fixed = self.mine.pose_at(self._stations.tunnel, self._stations.along_m)
+        poses = np.vstack([self._world.routes.poses(np.arange(len(times)), times), fixed])
         return self._world.placed(poses[:, : self.scenario.dimension])
 
     def centre_lines(self) -> list[Floats]:

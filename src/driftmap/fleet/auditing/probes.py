@@ -99,7 +99,8 @@ class Probes:
         """Only a `settled` fleet's answers are compared: any other's would change whatever was done to it."""
         if not self._robots:
             return
-        restarted = self._robots[len(self._robots) // 2]
+        vehicles = [robot for robot in self._robots if self._crew.members[robot].role == "vehicle"]
+        restarted = (vehicles or self._robots)[len(vehicles) // 2]  # A fixed radio has no log to lose.
         settled = settled and (self._roll.alone or await self._comes_to_rest(self._patience_s))
         before = await asyncio.gather(*map(self._asker.current, self._robots)) if settled else []
         if before:

@@ -30,7 +30,7 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
-from driftmap.model.source import Source, Truth
+from driftmap.model.source import Source, Truth, stations_of, vehicles_of
 
 _COPIED_BYTES = 1_000_000_000  # Beyond this much in all, the final answers stay on their own machines.
 
@@ -245,6 +245,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         settings=_settings(job, records),
         failures=[failure for record in records for failure in record.failures],
         notes=list(dict.fromkeys([*getattr(source, "notes", ()), *(n for r in records for n in r.notes)])),
+        stations=stations_of(source),
     )
 
 
@@ -263,7 +264,7 @@ def _settings(job: Assignment, records: Sequence[MachineRecord]) -> dict[str, ob
         overhead_s.update(record.overhead_cpu_s)
     return {
         **msgspec.to_builtins(job.plan),
-        "robots": len(job.source.robots),
+        "robots": len(vehicles_of(job.source)),
         "duration_s": job.source.duration_s,
         "overhead_cpu_s": {kind: round(cpu_s, 2) for kind, cpu_s in overhead_s.items()},
     }

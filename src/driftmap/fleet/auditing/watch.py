@@ -23,6 +23,7 @@ from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.feeding import Feeding
 from driftmap.fleet.record import Sample
 from driftmap.model.answers import Pulse
+from driftmap.model.source import Source, relays_of
 from driftmap.robot.front import FETCHING_MAP
 from driftmap.system.clock import Clock
 from driftmap.system.cores import core_count
@@ -164,14 +165,17 @@ class Asker:
 class Watch:
     """Collects the timed answers from which the audit finds staleness and the settle time."""
 
-    def __init__(self, asker: Asker, crew: Crew, feeding: Feeding, fleet: Sequence[int]) -> None:
+    def __init__(self, asker: Asker, crew: Crew, feeding: Feeding, source: Source) -> None:
+        """Relays are left alone until the measurements stop."""
+        self._relays = set(relays_of(source))
+        fleet = set(source.robots) - self._relays
         self.timed: list[Sample] = []
         self.refusals: list[str] = []  # Of robots that were running, and had no map to fetch.
         self._answered_s: dict[int, float] = {}  # When each was last asked for a snapshot that it gave.
         self.settled: set[int] = set()
         self.backlog_s = 0.0  # The most that an engine was seen to be behind its robot's measurements.
         self._asker, self._crew, self._feeding = asker, crew, feeding
-        self._fleet_size, self._clock = len(fleet), asker.clock
+        self._fleet_size, self._clock = len(source.robots), asker.clock
         self._close = set(sorted(fleet)[:: max(1, len(fleet) // CLOSELY_WATCHED)]).intersection(crew.members)
         self._awaited: set[int] = set()
         self._cost_s = MOST_COST_S  # Of a snapshot, lately.
@@ -181,13 +185,13 @@ class Watch:
     async def mid_shift(self, airwaves: Airwaves, duration_s: float) -> None:
         """Ask a few robots at a time, among them one that is cut off if there is any."""
         round_s = max(3.0, duration_s / MID_SHIFT_ROUNDS)
-        draw = random.Random(min(self._crew.members))
+        draw, count = random.Random(min(self._crew.members)), self._fleet_size - len(self._relays)
         while True:
             # All machines ask together.
             await self._clock.sleep_until((self._clock.now_s // round_s + 1) * round_s)
-            running = self._crew.in_state("running")
-            asked = {robot for robot in running if draw.random() < ASKED_PER_ROUND / self._fleet_size}
-            if (cut_off := airwaves.cut_off(running)) and draw.random() < len(running) / self._fleet_size:
+            running = [robot for robot in self._crew.in_state("running") if robot not in self._relays]
+            asked = {robot for robot in running if draw.random() < ASKED_PER_ROUND / count}
+            if (cut_off := airwaves.cut_off(running)) and draw.random() < len(running) / count:
                 asked.add(draw.choice(cut_off))
             await asyncio.gather(*(self._take(robot, cut_off=robot in cut_off) for robot in asked))
 

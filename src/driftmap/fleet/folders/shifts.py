@@ -23,7 +23,7 @@ from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, Start, Survey
-from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written
+from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written, stations_of
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.sqlite_disk import read_as_written, read_log
 from driftmap.world import Shift
@@ -92,8 +92,9 @@ class FurtherShift:
             source = source.following(earlier.renaming.keys).driven_by(earlier.renaming.robots)
         self.today = _another_day(source, earlier, seed_given) if isinstance(source, Shift) else source
         self.earlier, self._folder = earlier, folder
-        self.name, self.robots, self.duration_s = source.name, source.robots, source.duration_s
+        self.name, self.robots, self.duration_s = source.name, self.today.robots, source.duration_s
         self.shared_channel = getattr(source, "shared_channel", False)
+        self.stations = stations_of(self.today)
         known = about(self.today)
         self.grid, self._tunnels = known.grid or earlier.about.grid, known.tunnels or earlier.about.tunnels
         self._clocks_s = earlier.clocks_with(self.today)

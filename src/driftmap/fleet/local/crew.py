@@ -16,6 +16,7 @@ from driftmap.fleet.folder import RobotEntry, RobotState, RunFolder
 from driftmap.fleet.local.nursery import REFUSED_CODE, AnyNews, Exited, Nursery, Paused, Ready, Spawn, Started
 from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError
+from driftmap.model.source import Role
 from driftmap.robot.settings import Settings
 from driftmap.system.clock import Clock
 from driftmap.system.cores import core_count
@@ -33,6 +34,7 @@ class Member:
 
     settings: Settings
     host: str  # The name that callers use, whatever address it listens on.
+    role: Role = "vehicle"
     pid: int = 0
     alive: bool = False
     ready: bool = False
@@ -67,7 +69,7 @@ class Member:
         return "paused" if self.paused else "running" if self.ready else "starting"
 
     def entry(self) -> RobotEntry:
-        return RobotEntry(self.robot, self.url, self.pid, self.state, self.settings.folder)
+        return RobotEntry(self.robot, self.url, self.pid, self.state, self.settings.folder, self.role)
 
 
 class Crew:

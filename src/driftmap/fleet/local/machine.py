@@ -27,7 +27,7 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import Cut
 from driftmap.fleet.roll import Roll
 from driftmap.model.errors import InputError
-from driftmap.model.source import FaultEvent, Source
+from driftmap.model.source import FaultEvent, Source, relays_of, role_of
 from driftmap.radio.relay import Relay
 from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
@@ -84,7 +84,10 @@ class Machine:
             self.control = stack.enter_context(
                 socket.create_server((job.listen_address, layout.control_port))
             )
-            members = [Member(self._settings(r, stack), job.host) for r in layout.robots_on[job.index]]
+            members = [
+                Member(self._settings(r, stack), job.host, role_of(job.source, r))
+                for r in layout.robots_on[job.index]
+            ]
         except OSError as error:
             ports = f" from port {plan.base_port} up" if plan.base_port else ""
             raise InputError(f"can't listen on {job.host}{ports}: {error.strerror}") from None
@@ -120,6 +123,7 @@ class Machine:
             relay=self.airwaves.uplinks[robot],
             fleet_key=job.fleet_key,
             shared_channel=getattr(job.source, "shared_channel", False),
+            is_relay=robot in relays_of(job.source),
             owed=past.measurements if past else 0,
         )
 

@@ -21,7 +21,7 @@ from driftmap.model.answers import Snapshot, require_finite
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Evidence
 from driftmap.model.measurements import Sighting, Survey
-from driftmap.model.source import LinkEvent, Source
+from driftmap.model.source import LinkEvent, Source, stations_of
 from driftmap.view.drawing import Drawer, Marks
 
 Figures = dict[str, float]
@@ -94,18 +94,26 @@ class Scorer:
 
 
 def of_radio(source: Source) -> Figures:
-    """Over every second of the shift, by the links that the source has. No fault of a sweep's own counts."""
+    """Of the vehicles in each second, by the source's links. No fault of a sweep's own counts."""
     events = None if (links := source.links()) is None else list(links)
     none_up = LinkEvent(0.0, source.robots[0], source.robots[0], False)  # The history starts with the shift.
     changes = [] if events is None else [(event.t, event) for event in (none_up, *events)]
     history = History(source.robots, changes, events)
     seconds = range(math.floor(source.duration_s) + 1)
-    sizes = [np.unique(history.labels[history.second_of(t)], return_counts=True)[1] for t in seconds]
-    return {
+    labels = history.labels[[history.second_of(t) for t in seconds]]
+    robots, stations = sorted(source.robots), stations_of(source)
+    of_vehicles = labels[:, ~np.isin(robots, stations)]
+    sizes = [np.unique(row, return_counts=True)[1] for row in of_vehicles if len(row)]
+    figures = {
         "groups": mean([len(each) for each in sizes]),
-        "largest_group_share": mean([each.max() / len(source.robots) for each in sizes]),
+        "largest_group_share": mean([each.max() / each.sum() for each in sizes]),
         "connected_share": mean([len(each) == 1 for each in sizes]),
     }
+    if stations:
+        in_reach = of_vehicles == labels[:, [robots.index(stations[0])]]
+        figures |= {"stations": len(stations), "portal_share": mean(in_reach.ravel())}
+        figures["least_portal_share"] = float(min(in_reach.mean(axis=0), default=math.nan))
+    return figures
 
 
 def of_report(report: Report) -> Figures:

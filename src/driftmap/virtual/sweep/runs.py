@@ -14,7 +14,7 @@ from driftmap.engines.registry import warm_up, with_parameters
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.errors import InputError
-from driftmap.model.source import Source
+from driftmap.model.source import Source, vehicles_of
 from driftmap.virtual.cores import on_cores
 from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.run import observe
@@ -137,7 +137,7 @@ class Sweep:
 
 def _plan_questions(fleet: VirtualFleet, seed: int, cut_off: bool) -> dict[str, Snapshot]:
     """The dictionary fills up as the shift runs. The seed says which robots are asked."""
-    robots, duration_s = fleet.source.robots, fleet.source.duration_s
+    robots, duration_s = vehicles_of(fleet.source), fleet.source.duration_s
     snapshots: dict[str, Snapshot] = {}
 
     def ask(moment: str, robot: int) -> None:
@@ -155,7 +155,8 @@ def _plan_questions(fleet: VirtualFleet, seed: int, cut_off: bool) -> dict[str, 
 
 def _plan_looks(fleet: VirtualFleet, seed: int, settle_s: float) -> dict[int, tuple[Figures, Snapshot]]:
     """Likewise: the time and the fleet's bytes so far, and the answer of the robot that is not cut off."""
-    robot, looks = fleet.source.robots[seed % len(fleet.source.robots)], {}
+    vehicles = vehicles_of(fleet.source)
+    robot, looks = vehicles[seed % len(vehicles)], {}
 
     def look(number: int) -> None:
         if robot in fleet.up:
