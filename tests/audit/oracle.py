@@ -56,6 +56,19 @@ def _point_factor(measurement, observer, target, polar):
     return gtsam.CustomFactor(_noise(measurement), [observer, target], error)
 
 
+def _tilt_factor(measurement, pose):
+    def error(_, values, jacobians):
+        def residual(step):
+            angles = values.atPose3(pose).retract(step).rotation().rpy()[:2]
+            return np.angle(np.exp(1j * (angles - measurement.value)))
+
+        if jacobians is not None:
+            jacobians[0] = np.column_stack([residual(h) - residual(-h) for h in 1e-5 * np.eye(6)]) / 2e-5
+        return residual(np.zeros(6))
+
+    return gtsam.CustomFactor(_noise(measurement), [pose], error)
+
+
 def _factor(robot, x, dim):
     between = gtsam.BetweenFactorPose2 if dim == 2 else gtsam.BetweenFactorPose3
     match x:
@@ -68,6 +81,8 @@ def _factor(robot, x, dim):
             return between(key(robot, x.pose), key(x.peer, x.peer_pose), pose_of(x.value), _noise(x))
         case m.Sighting():
             return _point_factor(x, key(robot, x.pose), L(x.landmark), x.model != "position")
+        case m.Tilt():
+            return _tilt_factor(x, key(robot, x.pose))
         case m.PeerSighting():
             return _point_factor(x, key(robot, x.pose), key(x.peer, x.peer_pose), True)
     return gtsam.PriorFactorVector(L(x.landmark), np.array(x.value), _noise(x))

@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 import numpy as np
+from scipy.spatial.transform import Rotation
 
 from driftmap.audit import batch
 from driftmap.geometry import GROUPS
@@ -82,6 +83,13 @@ class World:
         local = self.group.to_local(self.poses[robot][pose], self.poses[peer][peer_pose][: self.group.dim])
         fields = self._noisy_point(self.group.polar(local)[0], [0.05, 0.01, 0.01])
         return self.add(m.PeerSighting, robot, pose=pose, peer=peer, peer_pose=peer_pose, **fields)
+
+    def tilt(self, robots, every=5):
+        for robot in robots:
+            for n, pose in list(self.poses[robot].items())[::every]:
+                angles = Rotation.from_quat(pose[3:]).as_euler("ZYX")[:0:-1]
+                self.add(m.Tilt, robot, pose=n, **self._noisy_point(angles, [0.005, 0.005]))
+        return self
 
     def survey(self, robots, landmark):
         fields = self._noisy_point(self.landmarks[landmark], [0.005] * 3)

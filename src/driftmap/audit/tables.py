@@ -30,6 +30,7 @@ class Kind(IntEnum):
     POLAR_SIGHTING = 5
     POSITION_SIGHTING = 6
     SURVEY = 7
+    TILT = 8
 
 
 TO_PEERS = (Kind.CLOSURE, Kind.PEER_SIGHTING)
@@ -37,7 +38,7 @@ SIGHTINGS = (Kind.POLAR_SIGHTING, Kind.POSITION_SIGHTING)
 TO_LANDMARKS = (*SIGHTINGS, Kind.SURVEY)
 ANCHORS = (Kind.SURVEY, Kind.PRIOR)
 OUTLINED = (*TO_PEERS, Kind.PRIOR, Kind.SURVEY)
-BULK = (Kind.ODOMETRY, *SIGHTINGS)
+BULK = (Kind.ODOMETRY, *SIGHTINGS, Kind.TILT)
 NOUNS = {kind: kind.name.lower().replace("_", " ") for kind in Kind}
 NOUNS |= dict.fromkeys(SIGHTINGS, "sighting") | {Kind.ODOMETRY: "odometry step"}
 
@@ -50,6 +51,7 @@ _LAYOUT: dict[type, tuple[Kind, str | None, str]] = {
     raw.PeerSighting: (Kind.PEER_SIGHTING, "pose", "peer_pose"),
     raw.Sighting: (Kind.POLAR_SIGHTING, "pose", "landmark"),
     raw.Survey: (Kind.SURVEY, None, "landmark"),
+    raw.Tilt: (Kind.TILT, "pose", "pose"),
 }
 
 

@@ -95,7 +95,16 @@ class Survey(Noisy, tag="survey", kw_only=True):
     landmark: Id
 
 
-Measurement = Start | PosePrior | Odometry | Sighting | Closure | PeerSighting | Survey
+class Tilt(Noisy, tag="tilt", kw_only=True):
+    """In 3D only: a pose's roll and pitch in the mine's frame, whose z is up.
+
+    The pose's rotation is Rz(yaw) Ry(pitch) Rx(roll). The residual is the wrapped differences of the angles.
+    """
+
+    pose: Id
+
+
+Measurement = Start | PosePrior | Odometry | Sighting | Closure | PeerSighting | Survey | Tilt
 
 
 def dimension_of(measurement: Measurement) -> int | None:
@@ -104,7 +113,7 @@ def dimension_of(measurement: Measurement) -> int | None:
         return None
     if isinstance(measurement, PosePrior | Odometry | Closure):
         return 2 if len(measurement.value) == 3 else 3
-    return len(measurement.value)
+    return 3 if isinstance(measurement, Tilt) else len(measurement.value)
 
 
 def decode_object(decoder: msgspec.json.Decoder[Item], text: bytes | str | msgspec.Raw) -> Item:

@@ -27,6 +27,7 @@ from driftmap.model.measurements import (
     Sighting,
     Start,
     Survey,
+    Tilt,
     decode_object,
     dimension_of,
     excess_of,
@@ -150,6 +151,8 @@ def check_values(measurement: Measurement) -> None:
     value = measurement.value
     is_pose = isinstance(measurement, PosePrior | Odometry | Closure)
     lengths = (3, 7) if is_pose else (2, 3)
+    if isinstance(measurement, Tilt) and len(value) != 2:
+        raise InputError(f"a tilt's value needs 2 numbers, roll and pitch, not {len(value)}")
     if len(value) not in lengths:
         raise InputError(f"value needs {lengths[0]} numbers in 2D or {lengths[1]} in 3D, not {len(value)}")
     for number in value:
@@ -257,6 +260,10 @@ class Admitted:
             if self._admit_usual(measurement):
                 continue
             try:
+                if isinstance(measurement, Tilt) and self.dimension == 2:
+                    raise InputError("a tilt is for 3D only, and this robot's earlier values are 2D")
+                if isinstance(measurement, Tilt):
+                    raise InputError("the engine does not use tilts yet")
                 self._admit_dimension(dimension_of(measurement))
                 self._admit_poses(measurement)
             except InputError as error:

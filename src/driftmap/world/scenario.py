@@ -67,6 +67,8 @@ class RateSettings(Section, frozen=True):
     closures_per_min: Annotated[float, Meta(ge=0, le=6000)] = 25.0
     in_bursts: Share = 0.3
     burst_size: Annotated[int, Meta(ge=1, le=1000)] = 10
+    tilts_per_s: Annotated[float, Meta(ge=0, le=200)] = 0.0  # In 3D, and at most one for each pose.
+    inclinometers: Share = 1.0  # Of the robots. The others measure no tilts.
 
 
 class NoiseSettings(Section, frozen=True):
@@ -79,6 +81,7 @@ class NoiseSettings(Section, frozen=True):
     prior_m: Sigma = 0.02
     prior_rad: Sigma = 0.002
     survey_m: Sigma = 0.005
+    tilt_rad: Sigma = 0.01
     understated: Annotated[float, Meta(ge=0, le=100)] = 1.0  # The real noise over the stated noise.
     odometry_scale: Annotated[float, Meta(ge=0.1, le=10)] = 1.0  # The measured distance over the real one.
     heading_bias: Annotated[float, Meta(ge=-1, le=1)] = 0.0  # Of the gyro, in radians a second.
@@ -98,6 +101,9 @@ class OutlierSettings(Section, frozen=True):
     slips_per_min: Annotated[float, Meta(ge=0, le=6000)] = 0.0
     slip_m: Annotated[float, Meta(gt=0, le=100)] = 1.0
     slip_rad: Annotated[float, Meta(ge=0, le=3)] = 0.0
+    tilts: Share = 0.0  # Those `in_runs` are a vehicle's that brakes for a few seconds.
+    askew_inclinometers: Count = 0
+    stuck_inclinometers: Count = 0  # From some moment of the shift on.
 
 
 class RadioSettings(Section, frozen=True):
@@ -261,6 +267,8 @@ def _check_together(scenario: Scenario) -> None:
     """The rules that involve more than one key."""
     if scenario.mine.levels > 1 and scenario.dimension == 2:
         raise InputError("mine.levels: more than one level needs dimension = 3")
+    if scenario.rates.tilts_per_s and scenario.dimension == 2:
+        raise InputError("rates.tilts_per_s: tilts need dimension = 3")
     if len(scenario.mine.origin) not in (0, scenario.dimension):
         raise InputError(f"mine.origin: expected {scenario.dimension} coordinates")
     if scenario.mine.layout == "decline" and scenario.dimension == 2 and not scenario.mine.centre_lines:

@@ -14,6 +14,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure, Measurement, Odometry, PosePrior, Sighting, Start, Survey
 from driftmap.world.chance import Chance
 from driftmap.world.closures import ClosurePlanner, Closures
+from driftmap.world.inclinometers import Inclinometer
 from driftmap.world.routes import Routes
 from driftmap.world.scenario import Scenario
 from driftmap.world.tags import BLUNDER_M, Moves, Tags
@@ -48,7 +49,7 @@ class World:
 
 @dataclass(frozen=True)
 class Plan:
-    """Listed by kind: a step to each pose, then sightings, surveys and closures."""
+    """Listed by kind: a step to each pose, then sightings, surveys, closures and tilts."""
 
     poses: Ints
     false_step: Bools  # A slip; or, for the first pose, a wrong prior.
@@ -58,10 +59,12 @@ class Plan:
     survey_pose: Ints
     survey_tag: Ints
     closures: Closures
+    tilt_pose: Ints
 
     @property
     def pose_of_each(self) -> Ints:
-        return np.concatenate([self.poses, self.sighting_pose, self.survey_pose, self.closures.pose])
+        others = self.sighting_pose, self.survey_pose, self.closures.pose, self.tilt_pose
+        return np.concatenate([self.poses, *others])
 
     @property
     def order(self) -> Ints:
@@ -85,6 +88,7 @@ class Stream:
         self._group, self._noise = world.routes.mine.group, world.scenario.noise
         self._hz = world.scenario.rates.poses_per_s
         self._bounds = world.planner.window_bounds(robot)
+        self._inclinometer = Inclinometer(world.scenario, world.chance, robot)
         wheels, gyro = self._chance.generator("calibration").standard_normal(2)
         self._scale = self._noise.odometry_scale * np.exp(wheels * self._noise.odometry_scale_spread)
         self._bias_rad_s = self._noise.heading_bias + gyro * self._noise.heading_bias_spread
@@ -107,6 +111,7 @@ class Stream:
             false = np.concatenate(
                 [plan.false_step, sightings, tags.wrongly_surveyed[plan.survey_tag], plan.closures.false]
             )
+            false = np.append(false, self._inclinometer.is_false(plan.tilt_pose))
             found += (seq + np.flatnonzero(false[plan.order])).tolist()
             seq += len(false)
         return found
@@ -159,6 +164,7 @@ class Stream:
             survey_pose=pose[met],
             survey_tag=tag[met],
             closures=world.planner.within(self._robot, bounds),
+            tilt_pose=self._inclinometer.among(poses),
         )
 
     def _happens(self, chance: float, purpose: str, pose: Ints, *others: Ints) -> Bools:
@@ -176,6 +182,7 @@ class Stream:
             *self._sightings(plan, path[plan.sighting_pose - earliest], seqs),
             *self._surveys(plan, seqs),
             *self._closures(plan.closures, path, earliest, seqs),
+            *self._inclinometer.tilts(plan.tilt_pose, path[plan.tilt_pose - earliest], seqs),
         ]
         return [by_kind[i] for i in order.tolist()]
 

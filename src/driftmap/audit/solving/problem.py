@@ -12,6 +12,7 @@ import numpy as np
 
 from driftmap.audit.evidence import included_of, rejected_of, tracks_of
 from driftmap.audit.repeats import once
+from driftmap.audit.solving import tilts
 from driftmap.audit.tables import MINE_POSE, SIGHTINGS, TO_LANDMARKS, Kind, Log, Table, named_poses
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -116,12 +117,14 @@ class Model(Enum):
     RELATIVE = auto()  # Pose b in the frame of pose a.
     POSITION = auto()  # The position of b in the frame of pose a.
     POLAR = auto()  # The same as range and bearing.
+    TILT = auto()  # The roll and pitch of b. It is measured from the mine, but ties nothing to it.
 
 
 _MODELS = {
     **dict.fromkeys((Kind.PRIOR, Kind.ODOMETRY, Kind.CLOSURE), Model.RELATIVE),
     **dict.fromkeys((Kind.POSITION_SIGHTING, Kind.SURVEY), Model.POSITION),
     **dict.fromkeys((Kind.POLAR_SIGHTING, Kind.PEER_SIGHTING), Model.POLAR),
+    Kind.TILT: Model.TILT,
 }
 
 
@@ -152,6 +155,9 @@ class Factors:
         start, end = state[self.a], state[self.b]
         if self.model is Model.RELATIVE:
             residual, for_a, for_b = group.pose_residual(start, end, self.value)
+        elif self.model is Model.TILT:
+            residual, for_b = tilts.linearised(end, self.value)
+            for_a = np.zeros_like(for_b)
         else:
             measure = group.polar_residual if self.model is Model.POLAR else group.point_residual
             residual, for_a, for_b = measure(start, end[:, : group.dim], self.value)
@@ -174,6 +180,10 @@ class Problem:
         free[self.variables.first_landmark :, self.group.dim :] = False
         return free
 
+    def plumbs(self) -> tilts.Plumbs:
+        found = (tilts.Plumbs.of(f.b, f.value) for f in self.factors if f.model is Model.TILT)
+        return next(found, tilts.NO_PLUMBS)
+
     def rows(self) -> int:
         return sum(f.root.shape[0] * f.root.shape[1] for f in self.factors)
 
@@ -189,6 +199,8 @@ def factors_of(kind: Kind, table: Table, variables: Variables, centre: Floats) -
     if kind in (Kind.PRIOR, Kind.SURVEY):
         value = value.copy()
         value[:, : len(centre)] -= centre
+    if kind is Kind.TILT:
+        a = np.full(len(a), MINE)
     return Factors(kind, _MODELS[kind], a, b, value, table.root)
 
 

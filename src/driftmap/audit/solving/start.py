@@ -15,6 +15,7 @@ from scipy import sparse
 from driftmap.audit.solving.problem import MINE, UNKNOWN, Factors, Model, Problem
 from driftmap.audit.solving.ranges import is_a_range
 from driftmap.audit.solving.ties import components
+from driftmap.audit.solving.tilts import UP, Plumbs, stand_up
 from driftmap.audit.tables import Kind
 from driftmap.geometry import GROUPS, Group
 from driftmap.geometry.group import times
@@ -37,7 +38,9 @@ def first_guess(problem: Problem, hints: Sequence[Snapshot] = ()) -> Floats:
         bodies = components(len(bodies), joined.a, joined.b)
         state[: len(bodies)] = _chordal(group, joined, bodies)
     if sights := [f for f in relaxed(problem).factors if f.model is Model.POSITION]:
-        lay_bodies(group, state, bodies, joined_factors(sights))
+        lay_bodies(group, state, bodies, joined_factors(sights), problem.plumbs())
+    else:
+        stand_up(state, bodies, problem.plumbs())
     return state
 
 
@@ -141,20 +144,28 @@ def _nearest_rotation(matrix: Floats) -> Floats:
     return left @ right
 
 
-def lay_bodies(group: Group, state: Floats, bodies: Ints, sights: Factors) -> None:
+def lay_bodies(group: Group, state: Floats, bodies: Ints, sights: Factors, plumbs: Plumbs) -> None:
     """Moves the bodies onto their common points, and sets landmarks.
 
     Hinges go last. A body that hung on one too soon would take any angle, and pass that on to its neighbours.
     """
     while ((welded := _lay(group, state, bodies, sights, group.dim)) != bodies).any():
         bodies = welded
-    _lay(group, state, bodies, sights, 1)
+    stand_up(state, bodies, plumbs)
+    _lay(group, state, bodies, sights, 1, frozenset(bodies[plumbs.poses].tolist()))
 
 
-def _lay(group: Group, state: Floats, bodies: Ints, sights: Factors, fewest: int) -> Ints:
+def _lay(
+    group: Group,
+    state: Floats,
+    bodies: Ints,
+    sights: Factors,
+    fewest: int,
+    upright: frozenset[int] = frozenset(),
+) -> Ints:
     """Moves each body onto at least so many points that earlier ones have placed, best known first.
 
-    Returns, for each pose, the body that its own now lies with.
+    Returns, for each pose, the body that its own now lies with. The `upright` ones only yaw.
     """
     dim, count = group.dim, len(state)
     seen_poses = np.unique(sights.b[sights.b < len(bodies)])
@@ -171,7 +182,7 @@ def _lay(group: Group, state: Floats, bodies: Ints, sights: Factors, fewest: int
         anchors = np.bincount(holders[waiting & known], minlength=1)
         if anchors.max() >= fewest:
             own = holders == (body := anchors.argmax())
-            moves[body] = _alignment(group, local[own & known], placed[points[own & known]])
+            moves[body] = _alignment(group, local[own & known], placed[points[own & known]], body in upright)
             new, lies_with[body] = own & ~known, first
         else:
             new = own = holders == (body := holders[waiting][0])
@@ -183,8 +194,12 @@ def _lay(group: Group, state: Floats, bodies: Ints, sights: Factors, fewest: int
     return lies_with[bodies]
 
 
-def _alignment(group: Group, points: Floats, targets: Floats) -> Floats:
+def _alignment(group: Group, points: Floats, targets: Floats, is_upright: bool) -> Floats:
     """The rigid motion that takes the points nearest to the targets."""
     middle, target = points.mean(axis=0), targets.mean(axis=0)
-    rotation = _nearest_rotation((targets - target).T @ (points - middle))
+    moments = (targets - target).T @ (points - middle)
+    rotation = _nearest_rotation(moments)
+    if is_upright:
+        rotation = np.diag(UP)
+        rotation[:2, :2] = _nearest_rotation(moments[:2, :2])
     return group.pose_of(rotation, target - rotation @ middle)

@@ -12,6 +12,7 @@ from scipy import linalg, sparse
 from scipy.sparse.csgraph import connected_components
 
 from driftmap.audit.solving.problem import MINE, Model, Problem
+from driftmap.audit.solving.tilts import Plumbs
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -34,14 +35,16 @@ class Skeleton:
     count: int
     edges: Ints
     sights: Ints
+    plumbs: Plumbs
 
     @classmethod
     def of(cls, problem: Problem) -> "Skeleton":
-        def pairs(relative: bool) -> Ints:
-            chosen = [f for f in problem.factors if (f.model is Model.RELATIVE) == relative]
+        def pairs(*models: Model) -> Ints:
+            chosen = [f for f in problem.factors if f.model in models]
             return np.concatenate([_NONE.reshape(0, 2), *(np.column_stack([f.a, f.b]) for f in chosen)])
 
-        return cls(problem.variables.first_landmark, len(problem.variables), pairs(True), pairs(False))
+        edges, sights = pairs(Model.RELATIVE), pairs(Model.POSITION, Model.POLAR)
+        return cls(problem.variables.first_landmark, len(problem.variables), edges, sights, problem.plumbs())
 
     def bodies(self) -> Ints:
         """For each pose, the first pose of its body."""
@@ -104,11 +107,16 @@ class Ties(Rigid):
         # Coordinates whose values are a mere choice of frame or of a hinge's angle.
         self.gauge = np.zeros((skeleton.count, group.dof), dtype=bool)
         self.gauge[self.clusters] = True
+        if len(upright := np.setdiff1d(self.clusters[skeleton.plumbs.poses], [MINE])):
+            steepest = np.abs(group.rotation(state[upright])[:, 2]).argmax(axis=1)
+            self.gauge[upright, group.dim :] = np.eye(3, dtype=bool)[steepest]
         rigid = np.arange(len(self.clusters))
         hinge = np.bincount(points, minlength=skeleton.count)[points] > 1
         if hinge.any():
             hinged, motions = _hinge_motions(group, state, holders[hinge], points[hinge])
-            self.gauge[hinged] = _pinned(motions, group.dim)
+            self.gauge[hinged] = _pinned(
+                _level(group, state[hinged], motions, np.isin(hinged, upright)), group.dim
+            )
             rigid[hinged] = hinged[_moving_together(group.adjoint(state[hinged]) @ motions)]
         self.origins, self.count = rigid[self.clusters], skeleton.count
         self.held = np.unique(rigid[holders] * self.count + points)
@@ -129,6 +137,15 @@ def _hinge_motions(group: Group, state: Floats, holders: Ints, points: Ints) -> 
     motions = np.zeros((len(hinged), group.dof, basis.shape[1]))
     motions[1:] = basis.reshape(motions[1:].shape)
     return hinged, motions
+
+
+def _level(group: Group, poses: Floats, motions: Floats, is_upright: Bools) -> Floats:
+    """Those of the motions that tip no cluster with tilts. The others are no choice."""
+    if not (is_upright.any() and motions.size):
+        return motions
+    tips = group.rotation(poses[is_upright])[:, :2] @ motions[is_upright, group.dim :]
+    _, sizes, axes = np.linalg.svd(tips.reshape(-1, motions.shape[2]))
+    return motions @ axes[np.count_nonzero(sizes > 1e-10) :].T
 
 
 def _pinned(motions: Floats, dim: int) -> Bools:

@@ -25,7 +25,8 @@ from driftmap.audit.solving.problem import (
 )
 from driftmap.audit.solving.start import first_guess, relaxed, sure_factors
 from driftmap.audit.solving.ties import Skeleton, Ties
-from driftmap.audit.tables import TO_PEERS, Kind, Log, Table
+from driftmap.audit.solving.tilts import NO_PLUMBS, Plumbs
+from driftmap.audit.tables import SIGHTINGS, TO_PEERS, Kind, Log, Table
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Evidence
 
@@ -39,7 +40,7 @@ _ENTRIES_PER_COLUMN = 64
 
 
 def own_problem(log: Log, evidence: Evidence, centre: Floats, named: Ints) -> Problem:
-    """Priors, odometry and sightings: all that involves no other robot. It has the `named` poses too."""
+    """All that involves no other robot, but for surveys. It has the `named` poses too."""
     used = used_of(log, evidence)
     own: dict[Kind, Table] = {
         kind: table for kind, table in used.items() if kind not in (*TO_PEERS, Kind.SURVEY)
@@ -58,6 +59,7 @@ class Sketch:
     bodies: Ints  # For each kept pose, the first of its body.
     loose: Bools
     sights: Ints  # Pairs of a body and the id of a landmark that it sees.
+    plumbs: Plumbs  # At the first pose of each body that has tilts and no prior.
 
 
 def sketch(problem: Problem, wanted: Ints, made: Ints) -> Sketch:
@@ -69,6 +71,12 @@ def sketch(problem: Problem, wanted: Ints, made: Ints) -> Sketch:
     holders, points = skeleton.holds(bodies)
     sighted = np.r_[-np.inf, np.unique(skeleton.sights[:, 0]), np.inf]
     after = np.searchsorted(sighted, kept[1:])
+    plumbs = NO_PLUMBS
+    if len(upright := np.setdiff1d(bodies[skeleton.plumbs.poses], [MINE])):
+        path = replace(problem, factors=[f for f in problem.factors if f.kind not in SIGHTINGS])
+        plumbs = Plumbs(
+            np.searchsorted(kept, upright) - 1, problem.group.rotation(first_guess(path)[upright])[:, 2]
+        )
     return Sketch(
         len(made),
         np.setdiff1d(ids, made, assume_unique=True),
@@ -77,6 +85,7 @@ def sketch(problem: Problem, wanted: Ints, made: Ints) -> Sketch:
         np.searchsorted(kept, bodies[kept[1:]]) - 1,
         np.minimum(sighted[after] - kept[1:], kept[1:] - sighted[after - 1]) > _LOOSE_POSES,
         np.column_stack([np.searchsorted(kept, holders) - 1, variables.landmark_ids[points - len(bodies)]]),
+        plumbs,
     )
 
 

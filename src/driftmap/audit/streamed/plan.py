@@ -8,6 +8,7 @@ import numpy as np
 from driftmap.audit.solving.problem import MINE, UNKNOWN, Factors, Problem, Variables, factors_of, rows_by
 from driftmap.audit.solving.solution import SAMPLED_POSES
 from driftmap.audit.solving.ties import Skeleton
+from driftmap.audit.solving.tilts import NO_PLUMBS, Plumbs
 from driftmap.audit.streamed.condense import Sketch
 from driftmap.audit.tables import TO_PEERS, Kind, Table
 from driftmap.geometry import GROUPS
@@ -40,6 +41,7 @@ class Plan:
     posts: Ints  # The shared poses that every desk is told of: the mine, those wanted, and a sample.
     top: Problem  # The same as `direct`, over the shared variables alone, which the next two also count.
     skeleton: Skeleton
+    plumbs: Plumbs
     bodies: Ints  # For each kept pose, the first of its body.
     outer: dict[int, Ints]  # By robot: its kept poses and then its landmarks, as variables.
     sights: dict[int, Ints]  # By robot: pairs of the first pose of a body and a landmark that it sees.
@@ -78,6 +80,9 @@ def plan_of(
     direct, posts = replace(whole, factors=factorised), _posts(variables, wanted.shared)
     is_shared[posts] = True
     is_shared |= _joined(factorised, len(variables))
+    top, skeleton = _top(direct, is_shared, bodies, every_sight)
+    own = (s.plumbs._replace(poses=variables.first_pose[r] + s.plumbs.poses) for r, s in sketches.items())
+    plumbs = Plumbs(*map(np.concatenate, zip(NO_PLUMBS, *own, strict=True)))
     return Plan(
         direct,
         iterated,
@@ -85,7 +90,9 @@ def plan_of(
         is_shared,
         np.flatnonzero(is_shared),
         posts,
-        *_top(direct, is_shared, bodies, every_sight),
+        top,
+        replace(skeleton, plumbs=plumbs._replace(poses=(np.cumsum(is_shared) - 1)[plumbs.poses])),
+        plumbs=plumbs,
         bodies=(np.cumsum(is_shared) - 1)[bodies],
         outer={
             robot: np.r_[variables.poses(robot, s.kept), variables.landmarks(np.unique(s.sights[:, 1]))]

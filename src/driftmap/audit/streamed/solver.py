@@ -26,6 +26,7 @@ from driftmap.audit.solving.problem import (
 from driftmap.audit.solving.solution import SOLVED_M, Optimum
 from driftmap.audit.solving.start import hinted_values, joined_factors, lay_bodies, relaxed, sure_factors
 from driftmap.audit.solving.ties import Ties
+from driftmap.audit.solving.tilts import stand_up
 from driftmap.audit.streamed.abstract import body_of, frames_in, whole
 from driftmap.audit.streamed.condense import Condensed, Sketch
 from driftmap.audit.streamed.coupled import Coupled
@@ -101,7 +102,11 @@ class Streamer:
         ties = Ties(plan.skeleton, group, _known_or_identity(group, state[plan.shared]))
         # An answer gives a hinge in one frame only, so the robots on its other side must find it in theirs.
         state[plan.shared[ties.hinges[ties.hinges >= first]]] = np.nan
-        if not (len(ties.hinges) or len(plan.unmade)) and not np.isnan(state[plan.shared[first:]]).any():
+        # An answer's local frame has its origin's axes, and tilts are measured against the mine's.
+        frames, of_landmarks = ties.origins[plan.bodies], ties.first_origins()[first:]
+        stand_up(state, frames, plan.plumbs, of_landmarks)
+        is_plain = not (len(ties.hinges) or len(plan.unmade) or frames[plan.plumbs.poses].any())
+        if is_plain and not np.isnan(state[plan.shared[first:]]).any():
             return state, ties
         free = plan.top.unknowns() & ~ties.gauge
         parts = self._condense("placing landmarks that the answers leave open", own, plan, state, free)
@@ -109,7 +114,10 @@ class Streamer:
             some = closures.where(np.isin(closures.b, plan.unmade))
             state[some.b] = group.compose(state[some.a], some.value)
         if len(ties.hinges):
-            lay_bodies(group, state, plan.shared[ties.origins[plan.bodies]], _sights_of(plan, parts, state))
+            bodies = plan.shared[ties.origins[plan.bodies]]
+            lay_bodies(group, state, bodies, _sights_of(plan, parts, state), plan.plumbs)
+        else:
+            stand_up(state, frames, plan.plumbs, of_landmarks)
         return state, Ties(plan.skeleton, group, state[plan.shared])
 
     def _hinted(self, problem: Problem, hints: Sequence[Snapshot]) -> Floats:

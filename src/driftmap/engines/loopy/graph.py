@@ -12,6 +12,7 @@ import numpy as np
 from driftmap.engines.loopy.sweep import covariances_of, held, sweep
 from driftmap.engines.loopy.table import Table
 from driftmap.geometry.group import Group, times
+from driftmap.geometry.vertical import tilt_residual
 from driftmap.model.arrays import Floats, Ints
 
 FRAME = 0  # The variable that stands for the frame itself. Factors don't move it.
@@ -24,6 +25,7 @@ class Model(IntEnum):
     POSE = 0
     POSITION = 1
     POLAR = 2
+    TILT = 3  # Of the second end, against the first one's z axis.
 
 
 class Graph:
@@ -114,6 +116,10 @@ class Graph:
             if model == Model.POSE:
                 residual[chosen], for_a, for_b = group.pose_residual(a, b, measured)
                 jacobian[chosen] = np.concatenate([for_a, for_b], axis=-1)
+            elif model == Model.TILT:
+                turn = group.rotation(b).mT @ group.rotation(a)
+                residual[chosen, :2], for_b, _ = tilt_residual(turn[..., 2], measured[:, :2])
+                jacobian[chosen, :2, dim:dof], jacobian[chosen, :2, dof + dim :] = -for_b @ turn, for_b
             else:
                 compare = group.polar_residual if model == Model.POLAR else group.point_residual
                 residual[chosen, :dim], for_a, for_b = compare(a, b[:, :dim], measured[:, :dim])

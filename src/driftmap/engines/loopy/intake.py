@@ -8,6 +8,7 @@ from driftmap.engines.loopy.graph import FRAME, Graph, Model
 from driftmap.gaussian.factor import MINE
 from driftmap.gaussian.message import PoseKey
 from driftmap.geometry import Group
+from driftmap.geometry.vertical import level_axes, up_of
 from driftmap.model.arrays import Floats
 from driftmap.model.measurements import (
     Closure,
@@ -18,6 +19,7 @@ from driftmap.model.measurements import (
     PosePrior,
     Sighting,
     Start,
+    Tilt,
 )
 
 PIN_ROOT = 1e5  # A local frame's origin is held to 10 µm.
@@ -43,6 +45,7 @@ class Intake:
         self.landmark_ports: dict[int, int] = {}
         self.pose_ports: dict[tuple[int, PoseKey], int] = {}  # By peer, and the pose shared with it.
         self._pin: int | None = None
+        self._axes: int | None = None  # In a local frame, the variable whose z axis is up.
 
     def add(self, batch: Sequence[Measurement]) -> None:
         """Takes every kind but surveys, which are messages to a landmark and not factors of one robot."""
@@ -57,6 +60,8 @@ class Intake:
         self.frame = frame
         if self._pin is not None:
             self.graph.factors["root"][self._pin] = 0
+        if frame == MINE:
+            self.graph.factors["ends"][self.graph.factors["model"] == Model.TILT, 0] = FRAME
 
     def pose_port(self, peer: int, pose: PoseKey) -> int | None:
         """The port through which that pose is shared with the peer; None if there is no such pose here."""
@@ -121,6 +126,8 @@ class Intake:
         """The measurement, its two ends, its model, and whether it may be false."""
         if isinstance(m, PosePrior):
             return m, (FRAME, self._pose(m.pose)), Model.POSE, False
+        if isinstance(m, Tilt):
+            return m, (self._mine_axes(m), self._pose(m.pose)), Model.TILT, True
         if isinstance(m, Odometry):
             return m, (self._pose(m.from_), self._pose(m.to)), Model.POSE, False
         if isinstance(m, Sighting):
@@ -131,6 +138,16 @@ class Intake:
         if isinstance(m, PeerSighting):
             return m, (self._pose(m.pose), self._peer_pose(m, Model.POLAR)), Model.POLAR, True
         return None
+
+    def _mine_axes(self, tilt: Tilt) -> int:
+        """The variable that tilts are measured against."""
+        pose = self._value(self._pose(tilt.pose))
+        if self.frame == MINE:
+            return FRAME
+        if self._axes is None:
+            up = self.group.rotation(pose) @ up_of(np.array(tilt.value))
+            self._axes = self._variable(self.group.pose_of(level_axes(up), np.zeros(3)))
+        return self._axes
 
     def _predicted(self, m: Sighting | Closure | PeerSighting, model: Model) -> Floats:
         """Where the measurement puts its far end."""
