@@ -26,6 +26,12 @@ class Disk(Protocol):
     @property
     def archive(self) -> Archive: ...
 
+    def sign_as(self, life: int) -> None:
+        """The next entry is noted as that life's first, and neither is ever stored without the other."""
+
+    def writers(self) -> list[tuple[int, int]]:
+        """Those notes in order: a `seq`, and a life."""
+
     def append(self, entry: Entry) -> None:
         """Adds to the log. Raises `DiskFullError`."""
 
@@ -60,6 +66,8 @@ class MemoryDisk:
         self.archive = MemoryArchive()
         self.log: list[Entry] = []
         self._synced = 0
+        self._life: int | None = None
+        self._lives: list[int | None] = []  # Of each entry.
         self._ceiling: tuple[int, int | None] = 0, None  # With the length of the log.
         self._notes: dict[bytes, bytes] = {}
         self.flush_caches()
@@ -88,7 +96,15 @@ class MemoryDisk:
         if self.full:
             del self.log[self._synced :]
             raise DiskFullError("the disk is full")
+        self._lives[len(self.log) :] = [self._life]
         self.log.append(entry)
+
+    def sign_as(self, life: int) -> None:
+        self._life = life
+
+    def writers(self) -> list[tuple[int, int]]:
+        firsts = {life: entry.first for entry, life in reversed([*zip(self.log, self._lives, strict=False)])}
+        return sorted((first, life) for life, first in firsts.items() if life is not None)
 
     def sync(self) -> None:
         self._synced = len(self.log)
@@ -135,6 +151,6 @@ class MemoryDisk:
         """A backup of the disk as it is now."""
         backup = type(self)()
         backup.log, backup._synced, backup._ceiling = list(self.log), len(self.log), self._ceiling
-        backup.archive, backup._notes = self.archive.copy(), dict(self._notes)
+        backup.archive, backup._notes, backup._lives = self.archive.copy(), dict(self._notes), [*self._lives]
         backup.flush_caches()
         return backup

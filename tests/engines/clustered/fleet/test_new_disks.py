@@ -332,7 +332,6 @@ def test_a_new_drive_with_no_tag_in_view_is_not_taken_for_the_path_that_was_summ
     assert len(back.engine.landmarks().ids) == len(swap.before.landmarks.ids)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no mark lies within so short a drive")
 def test_so_does_one_that_goes_on_from_the_last_pose_of_the_copy():
     swap = Swap(backup="running")
     table, last = swap.table, max(m.to for m in swap.first[: swap.kept] if isinstance(m, Odometry))
@@ -344,7 +343,6 @@ def test_so_does_one_that_goes_on_from_the_last_pose_of_the_copy():
     swap.assert_stalls()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the robot could compare the two logs")
 def test_after_such_a_copy_holders_tell_the_drives_apart_without_the_robot():
     swap = Swap(backup="running", strangers=True)
     swap.among_strangers()
@@ -406,7 +404,6 @@ def test_a_drive_that_has_yielded_counts_only_under_its_new_id():
     table.rest().assert_exact()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running robot yields even to an outcast")
 def test_the_first_disk_keeps_its_id_when_it_is_put_back():
     assert with_its_first_disk_again()[0].status(0).settled
 

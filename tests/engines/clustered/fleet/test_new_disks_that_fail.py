@@ -29,12 +29,10 @@ def test_the_new_id_gets_the_whole_drive(backup):
     with_archive_lost("summed", backup, poses=400, after_s=10.0).assert_new_id_keeps_both_drives()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="raw path shows only a seq by which it differs")
 def test_so_it_does_if_the_first_drive_is_raw():
     with_archive_lost("raw", "running", poses=100, after_s=2.0).assert_new_id_keeps_both_drives()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later life no longer knows its parent")
 def test_strangers_give_up_all_of_a_dead_robots_new_drive():
     swap = Swap(backup="stopped", strangers=True, poses=400)
     table = swap.table
@@ -58,6 +56,5 @@ def more_of(swap):
     return later(drive(200, 6, 60.0), swap.table.now_s + 4.0, 2000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no seq was told twice, so nothing is spared")
 def test_the_first_drive_keeps_its_prior_though_the_outcast_replaced_the_conditional_that_held_it():
     assert Trial(new_drives(7311), "clustered").run().violation is None

@@ -27,7 +27,7 @@ class Witness:
     def hear(self, change: Change, hops: Mapping[int, int]) -> None:
         """A change in other robots' records."""
         for record in change.added:
-            if record.topic == LINEAGE_TOPIC and record.first % CHAPTERS == 1:
+            if record.topic == LINEAGE_TOPIC and record.first % CHAPTERS <= 1:
                 self._returns.append((record.owner, Chapter.from_bytes(record.body)))
         for record in change.removed:
             is_near = hops.get(record.owner, _NEAR_HOPS + 1) <= _NEAR_HOPS
@@ -45,4 +45,4 @@ class Witness:
                 at = bisect_right(known, first.inherited, key=lambda mark: mark >> _CHECK_BITS)
                 for seq, checksum in (divmod(mark, 2**_CHECK_BITS) for mark in known[at : at + 1]):
                     span = ~name_of(robot, first.parent + seq)
-                    yield span, Testimony(robot, first.parent, seq, checksum).to_bytes()
+                    yield span, Testimony(robot, first.parent, (seq, checksum)).to_bytes()
