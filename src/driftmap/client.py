@@ -60,7 +60,10 @@ class Dated:
 
 @dataclass(frozen=True)
 class DatedEstimates(Dated, Estimates):
-    """Landmarks or poses: `ids`, `frames`, `means` and `covariances`; if nearby, `protection_m` too."""
+    """Landmarks or poses: `ids`, `frames`, `means` and `covariances`.
+
+    Poses have `times` too, and nearby landmarks `protection_m`.
+    """
 
 
 @dataclass(frozen=True)
@@ -79,6 +82,36 @@ class Relative(Dated):
     covariance: Floats
     disputed: bool = False  # Whether either end is a disputed landmark.
     protection_m: float = math.inf  # How far one false prior, survey or doubtful step could move it unseen.
+
+
+@dataclass(frozen=True)
+class Pose(Dated):
+    """The newest pose. For its last `reckoned_s` it rests on odometry alone."""
+
+    id: int
+    t: float
+    frame: str
+    mean: Floats
+    covariance: Floats
+    reckoned_s: float
+
+
+@dataclass(frozen=True)
+class PeerPose:
+    """The last pose that has been heard of another robot, which took it in `age_s` ago."""
+
+    robot: int
+    id: int
+    t: float
+    age_s: float
+    frame: str
+    mean: Floats
+    covariance: Floats
+
+
+def _with_arrays(item: msgspec.Struct) -> dict:
+    fields = msgspec.structs.asdict(item)
+    return fields | {name: np.array(fields[name]) for name in ("mean", "covariance")}
 
 
 def _dated(heading: Heading) -> dict:
@@ -150,8 +183,17 @@ class RobotClient:
         answer = self._get(answers.MapJson, "/v1/map", {"bbox": None if bbox is None else _commas(bbox)})
         return DatedEstimates(**vars(estimates_from_json(answer.landmarks)), **_dated(answer))
 
+    def pose(self) -> Pose:
+        """The newest pose. It never waits for a solve, so it may be asked for at every turn of a planner."""
+        return Pose(**_with_arrays(self._get(answers.PoseJson, "/v1/pose", {})))
+
+    def robots(self) -> dict[int, PeerPose]:
+        """Where each other robot was last, by its id."""
+        found = self._get(answers.RobotsJson, "/v1/robots", {}).robots
+        return {item.robot: PeerPose(**_with_arrays(item)) for item in found}
+
     def poses(
-        self, first: int = 0, last: int | None = None, step: int = 1, *, robot: int | None = None
+        self, first: PoseId = 0, last: PoseId | None = None, step: int = 1, *, robot: int | None = None
     ) -> DatedEstimates:
         """Every `step`th pose with an id in `first..last`: the robot's own, or another's over the radio."""
         asked = {"from": first, "to": last, "step": step, "robot": robot}
@@ -191,6 +233,10 @@ class RobotClient:
 
     def status(self) -> Status:
         return self._get(Status, "/v1/status", {})
+
+    def pulse(self, after: str | None = None, wait_s: float | None = None) -> answers.Pulse:
+        """With `after`, it waits until `belief_version` differs from that, or for `wait_s` (30 s)."""
+        return self._get(answers.Pulse, "/v1/pulse", {"after": after, "wait": wait_s})
 
     def get(self, path: str, parameters: Mapping[str, object] | None = None) -> bytes:
         """Any call's answer as it came. Parameters that are None are left out."""

@@ -133,6 +133,9 @@ class ToyEngine:
         ids = [i for i, place in seen.items() if np.hypot(*place) <= within_m]
         return self._estimates(ids, [seen[i] for i in ids], 2)
 
+    def robots(self):
+        return []
+
     def _peers(self):
         return [record for record in self.records if record.owner != self.setup.robot]
 

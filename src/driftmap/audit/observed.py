@@ -69,12 +69,14 @@ class Query:
     """A planner's call, and a snapshot of the same belief, which names the evidence."""
 
     snapshot: Answer
-    call: Literal["nearby", "joint", "relative", "poses"]
+    call: Literal["nearby", "joint", "relative", "poses", "pose", "robots"]
     body: bytes
     # For "relative": what was asked for, each as "landmark:ID" or "pose:ID".
     start: str = ""
     end: str = ""
     within_m: float = 0.0  # For "nearby": the radius, if it is known.
+    # For "pose" and "robots": those in reach whose logs are whole, and whose newest poses it therefore owes.
+    peers: Sequence[int] = ()
 
 
 @dataclass(frozen=True)

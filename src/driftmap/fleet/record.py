@@ -23,11 +23,12 @@ class PlannerSample(msgspec.Struct):
     """A planner's call, beside a snapshot of the same belief."""
 
     snapshot: Sample
-    call: Literal["nearby", "joint", "relative"]
+    call: Literal["nearby", "joint", "relative", "pose", "robots"]
     body: bytes
     start: str = ""
     end: str = ""
     within_m: float = 0.0
+    peers: list[int] = []
 
 
 class Cut(NamedTuple):

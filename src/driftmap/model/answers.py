@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
+from operator import attrgetter
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -26,6 +27,12 @@ class EstimateJson(msgspec.Struct, gc=False, omit_defaults=True):
     mean: list[float]
     covariance: list[list[float]]
     disputed: bool = False  # A landmark that has moved, or whose id is used twice.
+
+
+class PoseEstimateJson(EstimateJson, gc=False):
+    """One pose, with the `t` of the measurement that introduced it."""
+
+    t: float | None = None
 
 
 class NearbyEstimateJson(EstimateJson, gc=False):
@@ -71,13 +78,42 @@ class NearbyJson(Heading, kw_only=True):
 class PosesJson(Heading, kw_only=True):
     """One robot's poses, in id order."""
 
-    poses: list[EstimateJson]
+    poses: list[PoseEstimateJson]
+
+
+class PoseJson(Heading, kw_only=True):
+    """The newest pose: the last one that was solved for, carried on by odometry for `reckoned_s`."""
+
+    id: int
+    t: float
+    frame: str
+    mean: list[float]
+    covariance: list[list[float]]
+    reckoned_s: float = 0.0
+
+
+class LastPoseJson(msgspec.Struct, gc=False):
+    """The newest pose that has been heard of a robot, and the time since that robot took it in."""
+
+    robot: int
+    id: int
+    t: float
+    age_s: float
+    frame: str
+    mean: list[float]
+    covariance: list[list[float]]
+
+
+class RobotsJson(Heading, kw_only=True):
+    """The other robots that have a pose, in id order, whether or not they are in reach."""
+
+    robots: list[LastPoseJson]
 
 
 class SnapshotJson(MapJson, kw_only=True):
     """The map, every 20th own pose and the evidence, all from one belief."""
 
-    poses: list[EstimateJson]
+    poses: list[PoseEstimateJson]
     evidence: EvidenceJson
 
 
@@ -194,18 +230,23 @@ def require_finite(*arrays: np.ndarray) -> None:
 def estimates_to_json(estimates: Estimates) -> list[EstimateJson]:
     require_finite(estimates.means, estimates.covariances)
     numbers = estimates.means, estimates.covariances, np.isin(estimates.ids, estimates.disputed)
-    return list(map(EstimateJson, estimates.ids.tolist(), estimates.frames, *(x.tolist() for x in numbers)))
+    columns = estimates.ids.tolist(), estimates.frames, *(x.tolist() for x in numbers)
+    if estimates.times is None:
+        return list(map(EstimateJson, *columns))
+    return list(map(PoseEstimateJson, *columns, estimates.times.tolist()))
 
 
 def estimates_from_json(items: Sequence[EstimateJson]) -> Estimates:
     if not items:
         return Estimates.empty()
+    is_timed = getattr(items[0], "t", None) is not None
     return Estimates(
         np.array([item.id for item in items], dtype=np.int64),
         [item.frame for item in items],
         np.array([item.mean for item in items]),
         np.array([item.covariance for item in items]),
         disputed=np.array([item.id for item in items if item.disputed], dtype=np.int64),
+        times=np.array([*map(attrgetter("t"), items)], dtype=np.float64) if is_timed else None,
     )
 
 

@@ -16,8 +16,8 @@ from driftmap.system.compiling import compiled_for, compiled_with
 Text = NDArray[np.uint8]
 _SLICE = 2048  # Estimates at a time, so that their text stays in the cache.
 # What goes between the numbers. Each frame's name follows these, with what goes around it.
-_JOINTS = b'{"id":', b",", b'],"covariance":[[', b"],[", b"]]},", b']],"disputed":true},'
-_OPEN, _COMMA, _COVARIANCE, _ROW, _CLOSE, _DISPUTED = range(len(_JOINTS))
+_JOINTS = b'{"id":', b",", b'],"covariance":[[', b"],[", b"]]},", b']],"disputed":true},', b']],"t":', b"},"
+_OPEN, _COMMA, _COVARIANCE, _ROW, _CLOSE, _DISPUTED, _TIME, _CLOSE_TIMED = range(len(_JOINTS))
 _COMMA_BYTE = ord(",")
 
 
@@ -44,9 +44,13 @@ def _items(estimates: Estimates) -> Iterator[memoryview]:
     between = np.array([*[_COMMA] * (size - 1), _COVARIANCE, *([_COMMA] * (dof - 1) + [_ROW]) * dof][:-1])
     firsts = np.fromiter(map(frames.__getitem__, estimates.frames), np.int64, len(estimates.ids))
     lasts = np.where(np.isin(estimates.ids, estimates.disputed), _DISPUTED, _CLOSE)
+    parts = [estimates.means, estimates.covariances.reshape(-1, dof * dof)]
+    if estimates.times is not None:
+        parts.append(estimates.times[:, None])
+        between, lasts = np.append(between, _TIME), np.full_like(lasts, _CLOSE_TIMED)
     for start in range(0, len(firsts), _SLICE):
         some = slice(start, start + _SLICE)
-        numbers = np.hstack([estimates.means[some], estimates.covariances[some].reshape(-1, dof * dof)])
+        numbers = np.hstack([part[some] for part in parts])
         columns = _listed(estimates.ids[some]), _listed(numbers)
         text = _joined(*columns, glue, starts, firsts[some], between, lasts[some]).data
         yield text if some.stop < len(firsts) else text[:-1]  # Each ends with a comma.

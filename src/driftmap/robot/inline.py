@@ -52,7 +52,8 @@ class InlineRobot:
 
     def snapshot(self, wall_s: float, now_s: float = 0.0) -> Snapshot:
         engine = self.engine
-        landmarks, poses, evidence = engine.landmarks(), snapshot_poses(engine), engine.evidence()
+        landmarks, poses = engine.landmarks(), snapshot_poses(self.back.answering)
+        evidence = engine.evidence()
         self.front.provenance = engine.provenance()
         heading = heading_fields(self.front.robot, self.front.provenance, now_s, wall_s)
         return Snapshot(**heading, landmarks=landmarks, poses=poses, evidence=evidence)

@@ -11,6 +11,7 @@ from driftmap.engines.base import Engine
 from driftmap.model.answers import require_finite
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates
+from driftmap.robot.pose_times import pack_series, unpack_series
 from driftmap.robot.queries import PosesQuery
 
 MEAN_STEP = 1e-7  # In metres, radians, or units of a quaternion.
@@ -21,6 +22,7 @@ class _Packed(msgspec.Struct, array_like=True):
     frame_runs: list[tuple[str, int]]
     differences: bytes  # Of each pose's id and rounded mean from those of the pose before.
     triangles: bytes
+    times: bytes = b""
 
 
 def _by_byte(values: np.ndarray) -> bytes:
@@ -56,6 +58,7 @@ def pack_poses(poses: Estimates) -> bytes:
         [(frame, len(list(run))) for frame, run in groupby(poses.frames)],
         _by_byte(np.diff(whole, axis=0, prepend=0).astype("<i8")),
         _by_byte(_widened_to_single(poses.covariances)[:, rows, columns]),
+        b"" if poses.times is None else pack_series(poses.times),
     )
     return zlib.compress(msgspec.msgpack.encode(packed))
 
@@ -64,6 +67,7 @@ def unpack_poses(text: bytes) -> Estimates:
     """Raises `ValueError` if the bytes are not from `pack_poses`."""
     try:
         packed = msgspec.msgpack.decode(zlib.decompressobj().decompress(text, 2**24), type=_Packed)
+        times = unpack_series(packed.times).view(np.float64) if packed.count and packed.times else None
     except (zlib.error, msgspec.DecodeError) as error:
         raise ValueError(str(error)) from None
     if not packed.count:
@@ -77,8 +81,10 @@ def unpack_poses(text: bytes) -> Estimates:
     lengths = [length for _, length in packed.frame_runs]
     if sum(lengths) != packed.count or min(lengths) < 1:
         raise ValueError("the frames don't match the poses")
+    if times is not None and len(times) != packed.count:
+        raise ValueError("the times don't match the poses")
     frames = [frame for frame, length in packed.frame_runs for _ in range(length)]
-    return Estimates(whole[:, 0], frames, whole[:, 1:] / round(1 / MEAN_STEP), covariances)
+    return Estimates(whole[:, 0], frames, whole[:, 1:] / round(1 / MEAN_STEP), covariances, times=times)
 
 
 @dataclass(frozen=True)

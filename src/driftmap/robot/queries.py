@@ -1,18 +1,26 @@
 """The questions that a belief answers. Each is a hashable value, so equal ones can share an answer."""
 
-from dataclasses import dataclass
-from typing import Any, Protocol
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Any, Protocol, Self
 
 import msgspec
 import numpy as np
 
 from driftmap.engines.base import Engine
-from driftmap.model.answers import evidence_to_json, levels_to_json, nearby_to_json, require_finite
+from driftmap.model.answers import (
+    LastPoseJson,
+    evidence_to_json,
+    levels_to_json,
+    nearby_to_json,
+    require_finite,
+)
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import (
     SNAPSHOT_POSE_STEP,
     Estimates,
     Joint,
+    LastPose,
     ProtectedJoint,
     Provenance,
     local_frame_name,
@@ -20,12 +28,20 @@ from driftmap.model.beliefs import (
 )
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.encoding import encoded
+from driftmap.robot.reckoning import Fix
+
+NEWEST = -1  # In place of a pose id.
+
+
+def age_s(taken_s: float, heard_s: float, now_s: float, wall_s: float) -> float:
+    """Whatever a peer's clock says, nothing is younger than its arrival."""
+    return max(wall_s - float(taken_s), now_s - heard_s, 0.0)
 
 
 def heading_fields(robot: int, provenance: Provenance, now_s: float, wall_s: float) -> dict[str, Any]:
-    """The fields of a `Heading`. Whatever a peer's clock says, nothing is younger than its arrival."""
+    """The fields of a `Heading`."""
     ages_s = {
-        int(peer): max(wall_s - float(taken_s), now_s - provenance.peer_heard_s.get(peer, now_s), 0.0)
+        int(peer): age_s(taken_s, provenance.peer_heard_s.get(peer, now_s), now_s, wall_s)
         for peer, taken_s in sorted(provenance.peer_taken_s.items())
         if peer != robot
     }
@@ -44,14 +60,25 @@ class Answer:
     robot: int
     provenance: Provenance
     body: bytes
+    fix: Fix | None = None
+    robots: Sequence[LastPose] | None = None  # Then the body is made of these, since their ages grow too.
 
     def parts(self, now_s: float, wall_s: float) -> tuple[bytes, memoryview]:
         """The JSON in two parts, so that a large body needn't be copied."""
         heading = msgspec.json.encode(heading_fields(self.robot, self.provenance, now_s, wall_s))
-        return heading[:-1] + b",", memoryview(self.body)[1:]
+        body = self.body if self.robots is None else _robots_json(self.robots, now_s, wall_s)
+        return heading[:-1] + b",", memoryview(body)[1:]
 
     def to_json(self, now_s: float, wall_s: float) -> bytes:
         return b"".join(self.parts(now_s, wall_s))
+
+
+def _robots_json(poses: Sequence[LastPose], now_s: float, wall_s: float) -> bytes:
+    def item(x: LastPose) -> LastPoseJson:
+        age = age_s(x.taken_s, x.heard_s, now_s, wall_s)
+        return LastPoseJson(x.robot, x.id, x.t, age, x.frame, x.mean.tolist(), x.covariance.tolist())
+
+    return msgspec.json.encode({"robots": [*map(item, poses)]})
 
 
 class Query(Protocol):
@@ -87,9 +114,30 @@ class PosesQuery:
     last: int = MAX_ID
     step: int = 1
 
+    def given(self, newest: int) -> Self:
+        """With that id in place of `NEWEST`."""
+        first, last = (newest if end == NEWEST else end for end in (self.first, self.last))
+        return replace(self, first=first, last=last)
+
     def body(self, engine: Engine, robot: int) -> bytes:
         poses = engine.poses(self.first, self.last, self.step)
         return encoded({"poses": poses})
+
+
+@dataclass(frozen=True)
+class FixQuery:
+    """Solves for the newest pose, which comes in the answer's `fix`."""
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        return b""
+
+
+@dataclass(frozen=True)
+class RobotsQuery:
+    """Where the other robots were last, which comes in the answer's `robots`."""
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        return b""
 
 
 @dataclass(frozen=True)

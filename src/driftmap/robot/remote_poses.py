@@ -17,13 +17,12 @@ from typing import Annotated
 import msgspec
 
 from driftmap.model.beliefs import Provenance
-from driftmap.model.measurements import Id
 from driftmap.model.messages import Letter
 from driftmap.robot.encoding import encoded
 from driftmap.robot.errors import Refusal
 from driftmap.robot.front import Front
 from driftmap.robot.pose_codec import PackedPosesQuery, unpack_poses
-from driftmap.robot.queries import Answer, PosesQuery, heading_fields
+from driftmap.robot.queries import NEWEST, Answer, PosesQuery, heading_fields
 from driftmap.robot.worker import Worker
 from driftmap.system.clock import Clock
 
@@ -37,12 +36,13 @@ PATIENCE_S = 20.0  # From an ask, with no new part.
 _ABANDONED_S = 3 * RETRY_S  # With no ask.
 
 _Index = Annotated[int, msgspec.Meta(ge=0, lt=4096)]
+_End = Annotated[int, msgspec.Meta(ge=NEWEST, le=2**63 - 1)]
 
 
 class _Ask(msgspec.Struct, array_like=True, tag=0):
     ticket: int
-    first: Id
-    last: Id
+    first: _End
+    last: _End
     step: Annotated[int, msgspec.Meta(ge=1, le=2**63 - 1)]
     parts: list[_Index]
 
@@ -229,7 +229,8 @@ class RemotePoses:
     def _serve(self, asker: int, ask: _Ask) -> None:
         now_s = self._clock.steady_s
         if (served := self._served.get((asker, ask.ticket))) is None:
-            count = -(-self._front.admitted.count_poses(ask.first, ask.last) // ask.step)
+            query = PackedPosesQuery(ask.first, ask.last, ask.step).given(self._front.newest_pose or 0)
+            count = -(-self._front.admitted.count_poses(query.first, query.last) // ask.step)
             if count > MAX_REMOTE_POSES:
                 reason = f"{count} poses are more than the {MAX_REMOTE_POSES} that go by radio; raise step"
                 self._send(asker, _Declined(ask.ticket, reason))
@@ -240,7 +241,7 @@ class RemotePoses:
                     self._send(asker, _Busy(ask.ticket))
                     return
                 del self._served[min(spare, key=lambda key: self._served[key].asked_s)]
-            answer = self._worker.ask(PackedPosesQuery(ask.first, ask.last, ask.step), count)
+            answer = self._worker.ask(query, count)
             served = self._served[asker, ask.ticket] = _Served(asyncio.create_task(answer))
             served.answer.add_done_callback(lambda _: self._send_in_turn())
         served.asked_s = now_s

@@ -114,7 +114,7 @@ class Worker:
         self._nap_until_s = math.inf
         self._queries_until_s = self._smallest_until_s = -math.inf
         self._failure: Exception | None = None
-        self._stepped = asyncio.Event()
+        self._stepped, self._stirred = asyncio.Event(), asyncio.Event()
         self.busy_s = {"step": 0.0, "query": 0.0}
         self.jobs = {"step": 0, "query": 0}
 
@@ -150,8 +150,14 @@ class Worker:
         if self._failure is not None:
             raise Refusal(503, _RESTARTING)
 
+    async def next_event(self) -> None:
+        """Returns once the front may have news."""
+        await self._stirred.wait()
+
     def nudge(self) -> None:
         """Call it when the front may have news."""
+        self._stirred.set()
+        self._stirred.clear()
         if self._front.handover_s < self._nap_until_s:
             self._wake()
 
@@ -211,7 +217,9 @@ class Worker:
             self._note_handover()
         answer = self._cache.get(query)
         try:
-            answer = answer or await self._threads.usual.run(partial(self._back.answer, query, inbox))
+            if answer is None:
+                answer = await self._threads.usual.run(partial(self._back.answer, query, inbox))
+                self._front.reckoner.fix(answer.fix)
         except Refusal as refusal:
             waiting.reply.set_result(refusal)
         else:
@@ -223,6 +231,7 @@ class Worker:
 
     def _note_handover(self) -> None:
         self._handovers += 1
+        self.nudge()
         if self._handed_version != self._front.belief_version:
             self._handed_version = self._front.belief_version
             self._cache.clear()

@@ -2,11 +2,15 @@
 
 import random
 from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import replace
+
+import msgspec
 
 from driftmap.audit.observed import Answer, Query, ReadBack
 from driftmap.audit.promises import read_back
 from driftmap.robot.errors import Refusal
-from driftmap.robot.queries import JointQuery, NearbyQuery, Place, PosesQuery, RelativeQuery
+from driftmap.robot.queries import JointQuery, NearbyQuery, Place, PosesQuery, RelativeQuery, RobotsQuery
 from driftmap.robot.queries import Query as RobotQuery
 from driftmap.virtual.fleet import VirtualFleet
 
@@ -31,6 +35,20 @@ class RefusedError(Exception):
     """A planner got no answer about things that the snapshot has in one frame."""
 
 
+def newest_queries(fleet: VirtualFleet, answer: Answer) -> Iterator[Query]:
+    """Where the robot is, and where the others are, as far as its engine says."""
+    status = fleet.status(answer.robot)
+    answer = replace(answer, settled_s=fleet.now_s if status.settled else None)
+    included, logged = (snapshot := answer.snapshot()) and snapshot.evidence.included, fleet.acknowledged
+    whole = {robot for robot, ranges in (included or {}).items() if ranges.max() <= logged.get(robot, -1)}
+    with suppress(Refusal):
+        body = msgspec.json.encode(fleet.pose(answer.robot))
+        yield Query(answer, "pose", body, peers=[*whole & {answer.robot}])
+    with suppress(Refusal):
+        body = fleet.query(answer.robot, RobotsQuery())
+        yield Query(answer, "robots", body, peers=sorted(whole.intersection(status.peers)))
+
+
 def planner_queries(fleet: VirtualFleet, answer: Answer, draw: random.Random) -> Iterator[Query]:
     """Calls about things drawn from an answer that was given just now, and about the newest pose."""
     snapshot, robot = answer.snapshot(), answer.robot
@@ -50,6 +68,7 @@ def planner_queries(fleet: VirtualFleet, answer: Answer, draw: random.Random) ->
             if len(theirs := {frames.get(place) for place in places}) <= 1 and None not in theirs:
                 raise RefusedError(f"robot {robot} refuses {query}: {refusal}") from None
 
+    yield from newest_queries(fleet, answer)
     yield from (Query(answer, "poses", body) for body in asked(PosesQuery(step=7)))
     for pose in draw.choice(poses), fleet.status(robot).newest_pose or 0:
         bodies = asked(NearbyQuery(pose, NEARBY_M), Place(True, pose))

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.checks import agreement
+from driftmap.audit.checks import agreement, newest
 from driftmap.audit.checks.compare import (
     EXACT_VARIANCE,
     NEAR_M,
@@ -28,7 +28,9 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import local_frame_name
 
 Reply = answers.NearbyJson | answers.PosesJson | answers.JointJson | answers.RelativeJson
-_REPLIES: dict[str, type[Reply]] = {
+_REPLIES: dict[str, type[Reply | newest.Newest]] = {
+    "pose": answers.PoseJson,
+    "robots": answers.RobotsJson,
     "nearby": answers.NearbyJson,
     "poses": answers.PosesJson,
     "joint": answers.JointJson,
@@ -64,6 +66,9 @@ def _examined(
     finding = Finding(reply.robot, reply.noise_scale, compared=False)
     if snapshot is not None and solution is not None and solution.last_step_m <= SOLVED_M:
         finding.compared = True
+        if isinstance(reply, newest.Newest):
+            newest.note(finding, query, reply, solution)
+            return finding
         finding.leeway_m = _leeway_m(reply, snapshot, solution.group.dim)
         _note(finding, query, reply, solution)
         if not finding.faults and finding.near:
@@ -138,11 +143,14 @@ def _means_in(reply: answers.JointJson) -> list[list[float]]:
     return reply.landmark_means + reply.pose_means
 
 
-def _reply_of(query: Query) -> Reply:
+def _reply_of(query: Query) -> Reply | newest.Newest:
     return msgspec.json.decode(query.body, type=_REPLIES[query.call])
 
 
-def _poses_in(query: Query, reply: Reply) -> list[tuple[int, int]]:
+def _poses_in(query: Query, reply: Reply | newest.Newest) -> list[tuple[int, int]]:
+    if isinstance(reply, newest.Newest):
+        named = (((pose.robot, pose.id), pose_named(pose.frame)) for pose in newest.poses_in(reply))
+        return [pose for pair in named for pose in pair if pose]
     if isinstance(reply, answers.NearbyJson | answers.PosesJson):
         items = reply.poses if isinstance(reply, answers.PosesJson) else reply.landmarks
         ids = [item.id for item in items] if isinstance(reply, answers.PosesJson) else []

@@ -14,7 +14,7 @@ from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.feeding import Feeding
 from driftmap.fleet.record import PlannerSample, Sample
 from driftmap.fleet.roll import Roll
-from driftmap.model.answers import NearbyJson, PosesJson
+from driftmap.model.answers import NearbyJson, PosesJson, Status
 from driftmap.radio.relay import Relay
 
 PLANNERS = 3  # Robots that are asked what a route planner would ask; at least one on each machine.
@@ -83,8 +83,17 @@ class Probes:
                 found.append(PlannerSample(snapshot, "joint", joint))
             if relative := await self._asker.get(robot, f"/v1/relative?from={start}&to={end}"):
                 found.append(PlannerSample(snapshot, "relative", relative, start, end))
-        found += await self._around_the_start(snapshot)
+        found += await self._around_the_start(snapshot) + await self._whereabouts(snapshot)
         return found if await self._asker.pulse(robot) == pulse else []
+
+    async def _whereabouts(self, snapshot: Sample) -> list[PlannerSample]:
+        asked = [await self._asker.get(snapshot.robot, f"/v1/{x}") for x in ("pose", "robots", "status")]
+        pose, robots, status = asked
+        found = [PlannerSample(snapshot, "pose", pose, peers=[snapshot.robot])] if pose else []
+        if robots and status:
+            peers = msgspec.json.decode(status, type=Status).peers
+            found.append(PlannerSample(snapshot, "robots", robots, peers=peers))
+        return found
 
     async def _around_the_start(self, snapshot: Sample) -> list[PlannerSample]:
         """A snapshot has the robot's first pose, and so shows which landmarks are owed around that."""

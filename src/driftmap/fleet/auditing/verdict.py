@@ -229,9 +229,9 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         unlogged={robot: past.used for robot, past in pasts.items() if past.used > past.measurements},
         inherited={robot: past.measurements for robot, past in pasts.items()},
         queries=[
-            Query(answer(each.snapshot), each.call, each.body, each.start, each.end, each.within_m)
+            Query(answer(x.snapshot), x.call, x.body, x.start, x.end, x.within_m, x.peers)
             for record in records
-            for each in record.planner_samples
+            for x in record.planner_samples
         ],
         traffic=[
             Traffic(a, b, total, settling, up_s[min(a, b), max(a, b)], record.settling_bytes.get((a, b), ()))

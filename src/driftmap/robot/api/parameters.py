@@ -10,10 +10,11 @@ from msgspec import Meta
 from driftmap.model.measurements import Id
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.errors import Refusal
-from driftmap.robot.queries import JointQuery, MapQuery, NearbyQuery, Place, PosesQuery, RelativeQuery
+from driftmap.robot.queries import NEWEST, JointQuery, MapQuery, NearbyQuery, Place, PosesQuery, RelativeQuery
 
 MAX_JOINT_VARIABLES = 200  # The covariance grows with the square.
 MAX_NEARBY_M = 1000.0
+MAX_WAIT_S = 3600.0
 NOW = "now"
 
 
@@ -50,6 +51,13 @@ def _pose(name: str, text: str, newest: int | None) -> int:
     return newest
 
 
+def _end(name: str, text: str) -> int:
+    try:
+        return NEWEST if text == NOW else int(msgspec.convert(text, Id, strict=False))
+    except msgspec.ValidationError:
+        raise Refusal(422, f"{name} needs a pose id or now, not {text[:40]!r}") from None
+
+
 def _items(text: str) -> list[str]:
     return text.split(",") if text else []
 
@@ -76,12 +84,17 @@ class MapParameters(Parameters):
 
 class PosesParameters(Parameters):
     robot: Annotated[Id | None, Meta(description="Whose poses; another robot's come by radio.")] = None
-    from_: Annotated[Id, Meta(description="The lowest pose id.")] = msgspec.field(name="from", default=0)
-    to: Annotated[Id, Meta(description="The highest pose id, inclusive.")] = MAX_ID
+    from_: Annotated[str, Meta(description="The first id, or now.")] = msgspec.field(name="from", default="0")
+    to: Annotated[str, Meta(description="The last id, inclusive, or now.")] = str(MAX_ID)
     step: Annotated[int, Meta(ge=1, le=MAX_ID, description="Every step-th pose, from the first.")] = 1
 
     def query(self) -> PosesQuery:
-        return PosesQuery(self.from_, self.to, self.step)
+        return PosesQuery(_end("from", self.from_), _end("to", self.to), self.step)
+
+
+class PulseParameters(Parameters):
+    after: Annotated[str, Meta(description="Answer once belief_version differs from this.")] = ""
+    wait: Annotated[float, Meta(ge=0, le=MAX_WAIT_S, description="Or else after so many seconds.")] = 30.0
 
 
 class NearbyParameters(Parameters):

@@ -31,12 +31,14 @@ ROUTES = (
         "GET", "/v1/measurements", Calls.measurements, parameters.MeasurementsParameters, list[Measurement]
     ),
     Route("GET", "/v1/map", Calls.map, parameters.MapParameters, answers.MapJson),
+    Route("GET", "/v1/pose", Calls.pose, _NONE, answers.PoseJson),
+    Route("GET", "/v1/robots", Calls.robots, _NONE, answers.RobotsJson),
     Route("GET", "/v1/poses", Calls.poses, parameters.PosesParameters, answers.PosesJson),
     Route("GET", "/v1/snapshot", Calls.snapshot, _NONE, answers.SnapshotJson),
     Route("GET", "/v1/nearby", Calls.nearby, parameters.NearbyParameters, answers.NearbyJson),
     Route("GET", "/v1/joint", Calls.joint, parameters.JointParameters, answers.JointJson),
     Route("GET", "/v1/relative", Calls.relative, parameters.RelativeParameters, answers.RelativeJson),
     Route("GET", "/v1/status", Calls.status, _NONE, answers.Status),
-    Route("GET", "/v1/pulse", Calls.pulse, _NONE, answers.Pulse),
+    Route("GET", "/v1/pulse", Calls.pulse, parameters.PulseParameters, answers.Pulse),
     Route("GET", "/metrics", Calls.metrics, _NONE, None),
 )

@@ -1,0 +1,142 @@
+"""The other robots' last poses: what each has said of where it is, placed on this robot's map."""
+
+from collections import defaultdict
+from collections.abc import Container, Iterator, Sequence
+from math import inf
+from typing import NamedTuple
+
+import numpy as np
+from scipy.linalg import block_diag
+
+from driftmap.engines.clustered.answers.lead_ins import in_stretches
+from driftmap.engines.clustered.path.locating import SHARE
+from driftmap.engines.clustered.wire import whereabouts as wire
+from driftmap.engines.clustered.wire.lineage import name_of
+from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
+from driftmap.engines.clustered.wire.whereabouts import Whereabouts
+from driftmap.gaussian.factor import frame_name
+from driftmap.geometry import Group
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import LastPose
+from driftmap.model.messages import Change
+from driftmap.outliers.belief import Belief
+
+_KEPT = 3  # States of each life. A state may overtake the term that brings its tags.
+_NUDGE = 1e-5
+
+
+class Word(NamedTuple):
+    robot: int
+    said: Whereabouts
+    heard_s: float
+
+
+class Heard:
+    """Each life's newest states, which are read only for a query."""
+
+    def __init__(self) -> None:
+        self._bodies: dict[tuple[int, int], dict[bytes, float]] = defaultdict(dict)
+        self._undated: list[tuple[dict[bytes, float], bytes]] = []
+
+    def apply(self, change: Change) -> None:
+        for record in change.added:
+            if record.first != LIFE_SPAN:
+                bodies = self._bodies[record.owner, life_of(record.first)]
+                bodies.setdefault(record.body, inf)
+                self._undated.append((bodies, record.body))
+                if len(bodies) > _KEPT:
+                    del bodies[next(iter(bodies))]
+
+    def step(self, now_s: float) -> None:
+        for bodies, body in self._undated:
+            if bodies.get(body) == inf:
+                bodies[body] = now_s
+        self._undated = []
+
+    def words(self, own: int, outcasts: Container[int]) -> dict[int, list[Word]]:
+        """By robot, the newest pose first. One that was posted again to a new disk keeps its first time."""
+        found = defaultdict(list)
+        for (robot, life), bodies in sorted(self._bodies.items()):
+            for body, heard_s in reversed(bodies.items()):
+                state = State.from_bytes(body, with_where=True)
+                if state.where and robot != own and name_of(robot, life) not in outcasts:
+                    rank = -state.where.pose, -(state.done.measurements if state.done else -1)
+                    found[robot].append((rank, Word(robot, state.where, heard_s)))
+        return {
+            x: _dated([word for _, word in sorted(some, key=lambda x: x[0])]) for x, some in found.items()
+        }
+
+
+def _dated(words: list[Word]) -> list[Word]:
+    def earliest(word: Word) -> Word:
+        alike = [x for x in words if x.said.pose == word.said.pose]
+        said = word.said._replace(ticks=min(x.said.ticks for x in alike))
+        return Word(word.robot, said, min(x.heard_s for x in alike))
+
+    return [*map(earliest, words)]
+
+
+class _Hung(NamedTuple):
+    """A word, with the believed pin and tags that it hangs from, and their covariance."""
+
+    word: Word
+    pins: Floats
+    points: Floats
+    covariance: Floats
+
+
+def last_poses(group: Group, belief: Belief, anonymous: Ints, words: dict[int, list[Word]]) -> list[LastPose]:
+    """The first of each robot's words that the belief can place. `anonymous` is as in its accounts."""
+    alike = defaultdict(list)
+    for some in words.values():
+        if found := next(filter(None, (_hung(group, belief, anonymous, word) for word in some)), None):
+            frame, hung = found
+            alike[frame, len(hung.pins), len(hung.points)].append(hung)
+    poses = (pose for (frame, *_), some in alike.items() for pose in _placed(group, belief, frame, some))
+    return sorted(poses, key=lambda pose: pose.robot)
+
+
+def _hung(group: Group, belief: Belief, anonymous: Ints, word: Word) -> tuple[int, _Hung] | None:
+    said, own = word.said, anonymous[anonymous[:, 0] == word.robot]
+    if len(said.offset) not in (0, group.dof):
+        return None
+    private = dict(own[own[:, 2].argsort(), 3:].tolist())
+    pin = said.pin if said.offset else said.pose
+    pins = np.array([[] if pin is None else [pin]], dtype=np.int64)
+    tags = np.array([[private.get(tag, tag) for tag in said.tags]], dtype=np.int64)
+    if (frame := int(belief.frames_of(word.robot, pins, tags)[0])) < 0:
+        return None
+    hung = _Hung(word, *(column[0] for column in belief.groups(word.robot, pins, tags)))
+    elsewhere = belief.ambiguity(tags[0], belief.origin_of(frame))  # It may have seen a tag's other place.
+    if elsewhere.any():
+        hung.covariance[-hung.points.size :, -hung.points.size :] += block_diag(*elsewhere)
+    return frame, hung
+
+
+def _placed(group: Group, belief: Belief, frame: int, some: Sequence[_Hung]) -> Iterator[LastPose]:
+    """Of words with equally many pins and tags, in one frame."""
+    words, dim, dof, origin = [x.word for x in some], group.dim, group.dof, belief.origin_of(frame)
+    pins, points, parents = (np.array([x[column] for x in some]) for column in (1, 2, 3))
+    hosts = pins[:, 0, :dim] if pins.shape[1] else points[:, 0]
+    pins[..., :dim], points = pins[..., :dim] - (hosts := hosts.copy())[:, None], points - hosts[:, None]
+    nudges = np.vstack([np.zeros(parents.shape[1]), _NUDGE * np.eye(parents.shape[1])])
+    points = points[:, None] + nudges[:, pins.shape[1] * dof :].reshape(len(nudges), *points.shape[1:])
+    frames = group.retract(pins, nudges[:, :dof]) if pins.shape[1] else wire.spanned(group, points)
+    offsets = np.array([x.said.offset or (0,) * dof for x in words])[:, None]
+    poses = wire.placed(
+        group, frames, points, offsets, np.array([x.said.slopes(group) for x in words])[:, None]
+    )
+    means, slopes = poses[:, 0].copy(), group.difference(poses[:, :1], poses[:, 1:]) / _NUDGE
+    means[:, :dim] += hosts
+    plain = slopes.mT @ parents @ slopes
+    for covariance, (robot, said, _) in zip(plain, words, strict=True):
+        if said.offset:
+            root = wire.root_of(said.sizes, said.skews) / wire.levers_of(group)[:, None]
+            covariance += SHARE * covariance + root @ root.T
+        covariance *= belief.noisy.get(robot, 1.0) ** 2
+    axes = group.along_frame_axes(means)
+    wide = belief.widened(means, axes @ (plain + plain.mT) / 2 @ axes.mT, origin, hosts)
+    for (robot, said, heard_s), mean, covariance in zip(words, means, wide, strict=True):
+        for doubt in in_stretches(robot, belief, dim):
+            covariance += doubt.variances(np.array([said.pose]), mean[None], dof)[0]
+        yield LastPose(robot, said.pose, said.t, said.taken_s, heard_s, frame_name(origin), mean, covariance)

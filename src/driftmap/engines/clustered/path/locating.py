@@ -1,0 +1,116 @@
+"""Says where the robot's newest shared pose is among the tags, in as few numbers as will do."""
+
+from itertools import permutations
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.window import Window, grown
+from driftmap.engines.clustered.path.issued import Issued, among
+from driftmap.engines.clustered.path.segments import Segments
+from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.path.view import PathView
+from driftmap.engines.clustered.wire import whereabouts as wire
+from driftmap.engines.clustered.wire.rounding import above_diagonal, flat_pose, pose_from_flat
+from driftmap.engines.clustered.wire.whereabouts import Whereabouts
+from driftmap.model.arrays import Floats, Ints
+
+# What the gains leave out may go with the map's own error, so neither is simply added to the other. A holder
+# takes 1 + SHARE times the map's variance, and the owner 1 + 1 / SHARE times this.
+SHARE = 0.25
+_LEFT_OUT_M = 0.002  # In sigma: a fifth of what is promised.
+_MOST_TURN = 2.4  # From the frame to the pose. At π a rotation vector jumps.
+_NUDGE = 1e-3  # In sigmas.
+
+
+def newest_issued(store: Store, issued: Issued) -> int | None:
+    """The number of the newest pose that a term or record has, as far as the last few blocks go."""
+    if not store.blocks:
+        return None
+    first = max(store.run_of(store.newest)[0], store.blocks[-3:][0].start)
+    chain = store.chain(first, store.newest)
+    is_issued = np.append(False, issued.has(chain.steps.seqs)) | among(issued.variables(), chain.poses)
+    return first + int(np.flatnonzero(is_issued)[-1]) if is_issued.any() else None
+
+
+def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> Whereabouts | None:
+    """It follows as many tags as keep it near the batch solution, however their places may yet change."""
+    segments, number = Segments(store, issued, issued.variables()), store.number_from(bare.pose)
+    if bare.pose in segments.variables:
+        return bare
+
+    def window_over(start: int, _: int) -> tuple[int, Window]:
+        start, chain, pinned = segments.chain(start, number, number)
+        return start, Window.of(chain, view.surroundings, *pinned)
+
+    window, group = grown(store.group, number, number, window_over)[1], store.group
+    if not window.first_pinned and len(window.landmarks) < group.dim:
+        return None
+    shift = window.response(*view.forces.on(int(window.poses[0]), bare.pose))[-1]
+    points, poses = _nudged(window, group.retract(window.means[-1], shift))
+    order, frames = _framed(window, points, poses)
+    stated = _in_frames(window, frames, poses)
+    places = group.to_local(frames[:, None], points[:, order]).reshape(len(points), -1)
+    bare = bare._replace(pin=int(window.poses[0]) if window.first_pinned else None)
+    for count in range(0 if window.first_pinned else group.dim, len(order) + 1):
+        said = bare._replace(tags=tuple(window.landmarks[order[:count]].tolist()))
+        some = places[:, : count * group.dim]
+        said = _with_gains(window, said, some, stated)
+        offsets = stated - some @ said.slopes(group).T
+        left_out = (offsets[1:] - offsets[0]) / _NUDGE
+        if np.linalg.norm(left_out, axis=0).max() <= _LEFT_OUT_M:
+            break
+    said = said._replace(offset=tuple(np.rint(offsets[0] / wire.STEP_M).astype(int).tolist()))
+    return _with_noise(window, said, stated[0], left_out)
+
+
+def _nudged(window: Window, pose: Floats) -> tuple[Floats, Floats]:
+    """The tags and the pose as they are, and then after each of the ways in which the tags may yet move."""
+    dof, moves = window.group.dof, np.zeros((1, window.points.size))
+    if window.points.size:
+        own = window.settled.last.triangle[dof:-1, dof:-1]
+        root = np.linalg.inv(own) if window.first_pinned else window.shape_root()
+        moves = np.vstack([moves, _NUDGE * root.T])
+    points = window.points + moves.reshape(len(moves), *window.points.shape)
+    return points, window.group.retract(pose, moves @ window.gains[-1].T)
+
+
+def _in_frames(window: Window, frames: Floats, poses: Floats) -> Floats:
+    return flat_pose(window.group, window.group.between(frames, poses)) * wire.levers_of(window.group)
+
+
+def _framed(window: Window, points: Floats, poses: Floats) -> tuple[Ints, Floats]:
+    """The tags by how much they matter, and the frame in which the pose is steadiest."""
+    group, dim = window.group, window.group.dim
+    gains = (window.gains[-1].T * wire.levers_of(group)).reshape(len(window.points), dim * group.dof)
+    order = np.argsort(-np.linalg.norm(gains, axis=1), kind="stable")
+    if window.first_pinned:
+        return order, np.tile(window.means[0], (len(points), 1))
+    choices = np.array([*permutations(order[: dim + 2].tolist(), dim)])
+    frames = wire.spanned(group, points[:, choices])
+    stated = _in_frames(window, frames, poses[:, None])
+    is_turned = np.linalg.norm(stated[0, :, dim:], axis=1) > _MOST_TURN * wire.LEVER_M
+    best = np.lexsort([((stated - stated[0]) ** 2).sum(axis=(0, 2)), is_turned])[0]
+    return np.append(choices[best], order[~np.isin(order, choices[best])]), frames[:, best]
+
+
+def _with_gains(window: Window, said: Whereabouts, places: Floats, stated: Floats) -> Whereabouts:
+    """By regression, so that the tags which it has stand in for those that it lacks."""
+    moves = (places[1:] - places[0]) @ said.free(window.group.dim).T / _NUDGE
+    normal = moves.T @ moves + (_LEFT_OUT_M / 4) ** 2 * np.eye(moves.shape[1])
+    gains = np.linalg.solve(normal, moves.T @ (stated[1:] - stated[0]) / _NUDGE).T
+    return said._replace(gains=tuple(np.rint(gains / wire.GAIN_STEP).astype(int).ravel().tolist()))
+
+
+def _with_noise(window: Window, said: Whereabouts, stated: Floats, left_out: Floats) -> Whereabouts:
+    """In the pose's tangent, and rounded outwards."""
+    group, levers = window.group, wire.levers_of(window.group)
+    errors = np.vstack([left_out * (1 + 1 / SHARE) ** 0.5, np.eye(group.dof) * wire.STEP_M / 2])
+    here, there = (pose_from_flat(group, flat / levers) for flat in (stated, stated + _NUDGE * errors))
+    errors = group.difference(here, there) / _NUDGE
+    root = np.linalg.cholesky(window.spreads[-1] + errors.T @ errors) * levers[:, None]
+    skews = np.rint((root / root.diagonal()).T[above_diagonal(group.dof)] / wire.SKEW_STEP)
+    said = said._replace(skews=tuple(skews.astype(int).tolist()))
+    columns = np.linalg.solve(wire.root_of((0,) * group.dof, said.skews), root)
+    sizes = np.linalg.norm(columns, axis=1)
+    sizes *= np.linalg.norm(columns / sizes[:, None], 2)
+    return said._replace(sizes=tuple(np.ceil(wire.SIZES_PER_OCTAVE * np.log2(sizes)).astype(int).tolist()))

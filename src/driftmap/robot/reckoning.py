@@ -1,0 +1,147 @@
+"""The newest pose without a solve: the last one that was solved for, carried on by odometry.
+
+That is an estimate from a part of what the robot holds, with its own covariance, so no batch is wider.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from itertools import islice
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.chain import noise_roots
+from driftmap.gaussian.widening import pose_turns, widened
+from driftmap.geometry import GROUPS, Group
+from driftmap.model.arrays import Floats
+from driftmap.model.beliefs import MINE_FRAME, Estimates, Provenance, local_frame_name
+from driftmap.model.measurements import Measurement, Noisy, Odometry, PosePrior
+from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
+from driftmap.robot.admission import Admitted
+from driftmap.robot.log import Log
+
+# No sighting checks these steps, so they may have a wheel's and a gyro's usual errors beside their noise.
+WHEEL_SCALE, GYRO_RAD_PER_S = 0.01, np.radians(0.1)
+_RECENT = 256  # Measurements that are kept at hand, which is a few seconds' worth.
+
+
+class Fix(NamedTuple):
+    """The newest pose by a belief that held the log up to `seq`."""
+
+    seq: int
+    pose: int
+    t: float
+    estimate: Estimates  # Empty if that belief could not place it.
+    provenance: Provenance
+
+
+def _covariances(measurements: Sequence[Noisy], size: int) -> Floats:
+    spreads = np.linalg.inv(noise_roots(measurements, size))
+    return spreads @ spreads.mT
+
+
+class _Track:
+    """A pose in some frame, with its errors in its own tangent."""
+
+    def __init__(self, group: Group, pose: int, t: float, frame: str, mean: Floats, spread: Floats) -> None:
+        self.group, self.pose, self.t, self.frame, self.mean = group, pose, t, frame, mean
+        self.spread, self.reckoned_s = spread, 0.0
+        self.drifts = np.zeros((group.dof, 1 + group.dof - group.dim))  # By the wheel, and by each gyro.
+
+    def drive(self, steps: Sequence[Odometry], noise_scale: float) -> None:
+        """Each step joins the pose before to a new one, in either direction."""
+        group, dim = self.group, self.group.dim
+        moves, noise = group.normalised(np.array([m.value for m in steps])), _covariances(steps, group.dof)
+        if backwards := [at for at, m in enumerate(steps) if m.to < m.from_]:
+            turns = group.adjoint(moves[backwards])
+            noise[backwards] = turns @ noise[backwards] @ turns.mT
+            moves[backwards] = group.inverse(moves[backwards])
+        path = np.vstack([group.identity(), group.accumulate(moves)])
+        carried = group.adjoint(group.between(path[-1], path))
+        spans_s = np.diff([self.t, *(m.t for m in steps)]).clip(0.0, np.pi / GYRO_RAD_PER_S)
+        drifts = np.zeros((len(steps), *self.drifts.shape))
+        drifts[:, :dim, 0] = WHEEL_SCALE * group.inverse(moves)[:, :dim]
+        drifts[:, dim:, 1:] = GYRO_RAD_PER_S * spans_s[:, None, None] * np.eye(group.dof - dim)
+        self.spread = (carried @ np.vstack([[self.spread], noise * noise_scale**2]) @ carried.mT).sum(axis=0)
+        self.drifts = (carried @ np.vstack([[self.drifts], drifts])).sum(axis=0)
+        self.mean = group.compose(self.mean, path[-1])
+        self.reckoned_s += float(spans_s.sum())
+        self.pose, self.t = max(steps[-1].from_, steps[-1].to), steps[-1].t
+
+    def estimate(self) -> Estimates:
+        axes, dim = self.group.along_frame_axes(self.mean[None]), self.group.dim
+        plain = axes @ (self.spread + self.drifts @ self.drifts.T) @ axes.mT
+        covariance = widened((plain + plain.mT) / 2, pose_turns(plain, dim), 1.0, dim)
+        columns = np.array([self.pose]), [self.frame], self.mean[None], covariance
+        return Estimates(*columns, times=np.array([self.t]))
+
+
+class Reckoned(NamedTuple):
+    estimate: Estimates
+    provenance: Provenance
+    reckoned_s: float  # For how long, by the measurements' times, it rests on odometry alone.
+
+
+class Reckoner:
+    """It works only when it is asked, and then only on what has come since it was last asked or fixed."""
+
+    def __init__(self, admitted: Admitted, log: Log) -> None:
+        self._admitted, self._log = admitted, log
+        self.recent: deque[Measurement] = deque(maxlen=_RECENT)  # The end of what this life has stored.
+        self.needs_fix = admitted.newest_pose is not None  # It would have to go through earlier lives' log.
+        self._fix: Fix | None = None
+        self._track: _Track | None = None
+        self._seq = -1
+
+    def fix(self, fix: Fix | None) -> None:
+        if fix and (len(fix.estimate.ids) or self.needs_fix):
+            self._fix, self._track, self._seq, self.needs_fix = fix, None, fix.seq, False
+
+    def at(self, seq: int) -> Reckoned | None:
+        """The newest pose as of that `seq`, which never goes back. None if the log doesn't give one yet."""
+        fix, dim = self._fix, self._admitted.dimension
+        if dim is None:
+            return Reckoned(fix.estimate, fix.provenance, 0.0) if fix and len(fix.estimate.ids) else None
+        if self._track is None and fix:
+            self._track = self._from_fix(GROUPS[dim], fix)
+        provenance = fix.provenance if fix else Provenance()
+        self._follow(GROUPS[dim], self._measurements(self._seq + 1, seq), provenance.noise_scale)
+        self._seq, track = seq, self._track
+        if fix and track and track.pose == fix.pose and [track.frame] == fix.estimate.frames:
+            return Reckoned(fix.estimate, provenance, 0.0)
+        return Reckoned(track.estimate(), provenance, track.reckoned_s) if track else None
+
+    def _measurements(self, first: int, last: int) -> list[Measurement]:
+        if self.recent and (start := self.recent[0].seq) <= first:
+            return list(islice(self.recent, first - start, last + 1 - start))
+        return self._log.read(first, last)
+
+    def _follow(self, group: Group, measurements: Sequence[Measurement], noise_scale: float) -> None:
+        track, steps = self._track, list[Odometry]()
+        newest = track.pose if track else -1
+        for m in measurements:
+            pose = max(poses := self._admitted.own_poses(m), default=-1)
+            if pose > newest and track and isinstance(m, Odometry) and newest in poses:
+                steps.append(m)
+            elif pose > newest:
+                track, steps = self._origin(group, pose, m.t), []
+            newest = max(newest, pose)
+            if isinstance(m, PosePrior) and pose == newest and track and track.frame != MINE_FRAME:
+                spread, t = _covariances([m], group.dof)[0], steps[-1].t if steps else track.t
+                if spread.diagonal().max() < UNKNOWN_SIGMA**2:
+                    mean = group.normalised(np.array(m.value))
+                    track, steps = _Track(group, pose, t, MINE_FRAME, mean, spread * noise_scale**2), []
+        if track and steps:
+            track.drive(steps, noise_scale)
+        self._track = track
+
+    def _from_fix(self, group: Group, fix: Fix) -> _Track:
+        if not len((known := fix.estimate).ids):
+            return self._origin(group, fix.pose, fix.t)
+        axes = group.along_frame_axes(known.means[0])
+        spread = axes.T @ known.covariances[0] @ axes
+        return _Track(group, fix.pose, fix.t, known.frames[0], known.means[0], spread)
+
+    def _origin(self, group: Group, pose: int, t: float) -> _Track:
+        frame = local_frame_name(self._admitted.robot, pose)
+        return _Track(group, pose, t, frame, group.identity(), np.zeros((group.dof, group.dof)))

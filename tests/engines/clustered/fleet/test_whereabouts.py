@@ -1,0 +1,130 @@
+"""Where a robot says that it is, and where it says that the others are."""
+
+import json
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy.linalg import eigvalsh
+
+from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks.queries import examine_queries
+from driftmap.audit.observed import Query
+from driftmap.engines.clustered.wire.states import State
+from driftmap.engines.clustered.wire.whereabouts import Whereabouts
+from driftmap.formats import open_source
+from driftmap.model.measurements import Odometry, PosePrior, Start, Survey
+from driftmap.outliers.map_graph import MapGraph
+from driftmap.robot.errors import Refusal
+from driftmap.robot.queries import PosesQuery, RobotsQuery
+from driftmap.virtual import VirtualFleet
+from driftmap.virtual.questions import ask, newest_queries
+from tests.engines.clustered.drives import drive, tag_at
+from tests.engines.clustered.fleet.table import Table, demo, logs_in, renumbered
+
+PRIOR = PosePrior(seq=0, t=0.0, pose=0, value=[5e6, 7e5, 0.5], sigma=[0.02, 0.02, 0.002])
+
+
+def others(table, robot):
+    return {x["robot"]: x for x in json.loads(table.query(robot, RobotsQuery()))["robots"]}
+
+
+def assert_judged_right(table, **changes):
+    queries = [query for robot in table.up for query in newest_queries(table, ask(table, robot))]
+    queries = [Query(**vars(x) | changes) if x.call == "robots" else x for x in queries]
+    findings = examine_queries(Auditor(table.logs.get), queries)
+    assert sum(finding.covariances for finding in findings)
+    for finding in findings:
+        assert (finding.compared, finding.faults, finding.near) == (True, [], True), finding.distance
+        assert finding.smallest_ratio >= 1
+
+
+@pytest.mark.parametrize("scenario", ["demo", "levels", "untagged", "lost-start"])
+def test_both_are_never_too_tight_and_end_at_the_batch_with_nearly_its_error_bars(scenario):
+    table = Table(logs_in(open_source(scenario, robots=3, seed=5, overrides={"duration_s": 36})) | {9: []})
+    for at_s in 2, 19, 33:
+        table.run_until(at_s)
+        assert_judged_right(table)
+    assert all(0 < x["age_s"] < 25 and abs(x["t"] + x["age_s"] - 33) < 1 for x in others(table, 9).values())
+    assert_judged_right(table.rest())
+    heard = others(table, 9)
+    assert list(heard) == [0, 1, 2]
+    for robot, pose in heard.items():
+        [own] = json.loads(table.query(robot, PosesQuery(pose["id"])))["poses"]
+        assert (own["t"], own["mean"]) == (pose["t"], pytest.approx(table.pose(robot).mean, abs=1e-3))
+        assert eigvalsh(pose["covariance"], own["covariance"]).max() < 1.5**2
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_a_dead_robots_last_pose_follows_the_map_into_the_mine_and_grows_old(dim):
+    table = Table({0: drive(dim, 700, seed=1), 1: []})
+    table.run_until(25)
+    table.kill(0)
+    before = others(table, 1)[0]
+    marks = [(tag, (tag_at(dim, tag) + 1000).tolist()) for tag in range(4)]
+    surveys = [Survey(seq=0, t=0, landmark=tag, value=place, sigma=[0.005] * dim) for tag, place in marks]
+    table.give(1, [*drive(dim, 700, seed=2), *surveys])
+    table.rest().reboot(1)
+    after = others(table.rest(), 1)[0]
+    assert (before["frame"], after["frame"], after["id"]) == ("robot:0:0", "mine", before["id"])
+    assert after["age_s"] == pytest.approx(table.now_s - after["t"], abs=0.6)
+    assert_judged_right(table, peers=[0])
+
+
+def test_the_audit_finds_a_pose_that_is_stale_moved_or_too_tight():
+    table = Table(demo(2, duration_s=10)).rest()
+    *_, query = newest_queries(table, ask(table, 0))
+
+    def finding_with(**changes):
+        [pose] = (body := json.loads(query.body))["robots"]
+        pose |= {name: change(np.array(pose[name])).tolist() for name, change in changes.items()}
+        wrong = Query(**vars(query) | {"body": json.dumps(body).encode()})
+        return examine_queries(Auditor(table.logs.get), [wrong])[0]
+
+    assert "newest pose" in finding_with(id=lambda x: x - 1).faults[0]
+    assert not finding_with(mean=lambda x: x + np.array([0.02, 0, 0])).near
+    assert finding_with(covariance=lambda x: x / 2).smallest_ratio < 1
+
+
+def test_the_newest_pose_needs_no_solve(monkeypatch):
+    table = Table({0: renumbered([PRIOR, *drive(2, 60)])})
+    monkeypatch.delattr(MapGraph, "belief")
+    table.run_until(2)
+    pose = table.pose(0)
+    assert (pose.id, pose.t, pose.frame, pose.reckoned_s) == (40, 2.0, "mine", pytest.approx(2))
+    assert pose.mean == pytest.approx([5e6 + 2 * np.cos(0.5), 7e5 + 2 * np.sin(0.5), 0.5], abs=0.05)
+
+
+def test_it_follows_backward_steps_and_starts_a_frame_at_a_break():
+    table = Table({0: []})
+    with pytest.raises(Refusal, match="no pose yet"):
+        table.pose(0)
+    back = Odometry(seq=0, t=0, from_=5, to=0, value=[-1.0, 0.5, 0.3], sigma=[0.1, 0.01, 0.05])
+    table.give(0, [PRIOR, back])
+    table.run_for(0.6)
+    quick, [full] = table.pose(0), json.loads(table.query(0, PosesQuery(5)))["poses"]
+    assert quick.mean == pytest.approx(full["mean"], abs=1e-3)
+    assert eigvalsh(quick.covariance, full["covariance"]) == pytest.approx([1, 1, 1], abs=0.15)
+    table.give(0, [Start(seq=0, t=0, pose=9), replace(back, from_=9, to=10)])
+    table.run_for(0.6)
+    assert (table.pose(0).frame, table.pose(0).mean) == ("robot:0:9", pytest.approx(back.value))
+
+
+def test_with_biased_sensors_the_ellipses_of_the_newest_pose_hold_the_truth():
+    squares = []
+    for seed in range(4):
+        biases = {"noise.odometry_scale_spread": 0.01, "noise.heading_bias_spread": 0.00175}
+        source = open_source("demo", robots=3, seed=seed, overrides={"duration_s": 30} | biases)
+        fleet, truth = VirtualFleet(source), source.truth().poses
+        for at_s in range(1, 30):
+            fleet.run_until(at_s)
+            for pose in (x for x in map(fleet.pose, fleet.up) if x.id in truth[x.robot]):
+                miss = np.subtract(pose.mean, truth[pose.robot][pose.id])[:2]
+                squares.append(miss @ np.linalg.solve(np.array(pose.covariance)[:2, :2], miss))
+    assert len(squares) > 200 and np.mean(np.array(squares) < 5.99) >= 0.95
+
+
+@pytest.mark.parametrize("t", [0.0, 0.15000000000000002, -3.5, 1.8e9 + 0.123456, 1e300, -1e300, 5e-324])
+def test_a_time_crosses_the_radio_unchanged(t):
+    state = State({}, shift_s=min(max(int(t), 0), 2**62), where=Whereabouts(2**63 - 1, t, 2**35))
+    assert State.from_bytes(state.to_bytes(), with_where=True) == state
