@@ -58,9 +58,9 @@ class RealRobot:
 def launch(tmp_path):
     with ExitStack() as stack:
 
-        def launch(robot=0, **settings):
+        def launch(robot=0, folder=None, **settings):
             port = stack.enter_context(reserve_port()).getsockname()[1]
-            real = RealRobot(tmp_path / f"robot{robot}", port, robot=robot, **settings)
+            real = RealRobot(folder or tmp_path / f"robot{robot}", port, robot=robot, **settings)
             stack.callback(real.kill)
             stack.callback(real.client.close)
             return real

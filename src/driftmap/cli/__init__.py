@@ -20,6 +20,7 @@ COMMANDS = (
     "up",
     "audit",
     "fault",
+    "add",
     "status",
     "query",
     "token",

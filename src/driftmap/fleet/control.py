@@ -11,8 +11,9 @@ from aiohttp.typedefs import Handler
 
 from driftmap.fleet.calls import CALL_ERRORS, RELEASE, RELEASE_HEADER, open_session
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.faults import Fault, Outcome, named, request_fault
+from driftmap.fleet.faults import Addition, Fault, Outcome, named, request_fault
 from driftmap.fleet.folder import FLEET_HEADER
+from driftmap.fleet.local.joining import Joining
 from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.record import MachineRecord
 from driftmap.fleet.roll import OTHER_RELEASE, Standing, TurnedAway
@@ -25,10 +26,10 @@ _REPLAY_TIMEOUT = ClientTimeout(total=3.0)
 class Control:
     """Serves one machine. Once `record` is set, the reporting machine may fetch it."""
 
-    def __init__(self, machine: Machine) -> None:
+    def __init__(self, machine: Machine, joining: Joining) -> None:
         self.record: MachineRecord | None = None
         self.dismissed = False
-        self._machine = machine
+        self._machine, self._joining = machine, joining
         # Machines show each other the key wherever they listen, as if on every address.
         host = machine.job.host if machine.roll.alone else ""
         self.app = web.Application(middlewares=[guard(host, machine.job.fleet_key), _explain])
@@ -37,6 +38,7 @@ class Control:
             [
                 web.get("/v1/fleet", self._fleet),
                 web.post("/v1/faults", self._fault),
+                web.post("/v1/vehicles", self._add),
                 web.post("/v1/replay", self._replay_here),
                 web.post("/v1/roll", self._roll),
                 web.get("/v1/record", self._record),
@@ -61,13 +63,21 @@ class Control:
     async def _fleet(self, request: web.Request) -> web.Response:
         return _json(self._machine.describe())
 
+    def _require_running(self, fleet_id: str) -> None:
+        if not self._machine.is_named_by(fleet_id):
+            raise InputError("that fleet has stopped; another one now has its port")
+        if self._machine.roll.standing.now_s is None:
+            raise FleetError("the fleet is still starting")
+
+    async def _add(self, request: web.Request) -> web.Response:
+        addition = msgspec.json.decode(await request.read(), type=Addition)
+        self._require_running(addition.fleet_id)
+        return _json(Outcome(added=await self._joining.add(addition.robot, addition.near)))
+
     async def _fault_in(self, request: web.Request) -> Fault:
         machine = self._machine
         fault = msgspec.json.decode(await request.read(), type=Fault)
-        if not machine.is_named_by(fault.fleet_id):
-            raise InputError("that fleet has stopped; another one now has its port")
-        if machine.roll.standing.now_s is None:
-            raise FleetError("the fleet is still starting")
+        self._require_running(fault.fleet_id)
         for robot in fault.robots:
             if robot not in machine.job.layout.machine_of:
                 raise InputError(f"the fleet has no robot {robot}")

@@ -22,6 +22,7 @@ from driftmap.fleet.calls import open_session
 from driftmap.fleet.control import Control
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folders.manifest import Manifest
+from driftmap.fleet.local.joining import Joining
 from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.local.usage import Meter, cpu_s_of
 from driftmap.fleet.record import MachineRecord
@@ -46,7 +47,8 @@ class Course:
         self._job, self._clock, self._progress = machine.job, machine.clock, machine.progress
         self._crew, self._roll, self._feeding = machine.crew, machine.roll, machine.feeding
         self._roll.roster = manifest.roster()
-        self._control = Control(machine)
+        self._joining = Joining(machine, manifest)
+        self._control = Control(machine, self._joining)
         self._resumes, self._played, self._unwitnessed = resumes, False, False
         self._sent_since_quiet: list[tuple[float, Counter[tuple[int, int]]]] = []  # Running totals, by link.
 
@@ -111,6 +113,7 @@ class Course:
             yield session
 
     async def _start(self) -> None:
+        await self._joining.recall()
         robots = list(self._crew.members)
         if self._resumes:  # They may have been wiped since the shift began.
             self._feeding.acknowledged.update(dict.fromkeys(robots, -1))

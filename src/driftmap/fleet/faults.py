@@ -2,13 +2,13 @@
 
 import http.client
 from collections.abc import Sequence
-from typing import Literal
+from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
 import msgspec
 
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.folder import FleetFile
+from driftmap.fleet.folder import FleetFile, RobotEntry
 from driftmap.model.errors import InputError
 from driftmap.system.tokens import authorization
 
@@ -23,11 +23,20 @@ class Fault(msgspec.Struct, forbid_unknown_fields=True):
     robots: list[int] = []
 
 
+class Addition(msgspec.Struct, forbid_unknown_fields=True):
+    """The body of `POST /v1/vehicles`, as `driftmap add` fills it."""
+
+    fleet_id: str
+    robot: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] | None = None
+    near: list[int] = []
+
+
 class Outcome(msgspec.Struct, omit_defaults=True):
     """What was done, or why nothing was."""
 
     done: str = ""
     error: str = ""
+    added: RobotEntry | None = None
 
 
 def named(robots: Sequence[int]) -> str:
@@ -36,12 +45,21 @@ def named(robots: Sequence[int]) -> str:
 
 def request_fault(fleet: FleetFile, do: Action, robots: list[int], fleet_key: str = "") -> str:
     """Returns, with a line that says what was done, once the fault has taken effect."""
+    return _request(fleet, "/v1/faults", Fault(fleet.fleet_id, do, robots), fleet_key).done
+
+
+def request_vehicle(fleet: FleetFile, robot: int | None, near: list[int], fleet_key: str = "") -> RobotEntry:
+    """Returns once the new vehicle answers."""
+    entry = _request(fleet, "/v1/vehicles", Addition(fleet.fleet_id, robot, near), fleet_key).added
+    assert entry
+    return entry
+
+
+def _request(fleet: FleetFile, path: str, body: Fault | Addition, fleet_key: str) -> Outcome:
     connection = http.client.HTTPConnection(urlsplit(fleet.control_url).netloc, timeout=120)
     headers = {"Content-Type": "application/json", **authorization(fleet_key)}
     try:
-        connection.request(
-            "POST", "/v1/faults", msgspec.json.encode(Fault(fleet.fleet_id, do, robots)), headers
-        )
+        connection.request("POST", path, msgspec.json.encode(body), headers)
         response = connection.getresponse()
         outcome = msgspec.json.decode(response.read(), type=Outcome)
     except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
@@ -50,4 +68,4 @@ def request_fault(fleet: FleetFile, do: Action, robots: list[int], fleet_key: st
         connection.close()
     if response.status != 200:
         raise (InputError if response.status < 500 else FleetError)(outcome.error)
-    return outcome.done
+    return outcome

@@ -11,7 +11,7 @@ import sys
 import tempfile
 import time
 import weakref
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Self
@@ -20,7 +20,7 @@ import msgspec
 
 from driftmap.client import RobotClient, RobotError
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.faults import Action, request_fault
+from driftmap.fleet.faults import Action, request_fault, request_vehicle
 from driftmap.fleet.folder import FleetFile, RunFolder
 from driftmap.model.errors import InputError
 
@@ -64,6 +64,13 @@ class RunningFleet:
     def fault(self, do: Action, *robots: int) -> None:
         """As `driftmap fault`: it returns once the fault has taken effect."""
         request_fault(self._described(), do, [int(robot) for robot in robots], self._fleet_key)
+
+    def add(self, robot: int | None = None, *, near: Iterable[int] = ()) -> int:
+        """As `driftmap add`: it returns the new vehicle's id once that answers."""
+        number = None if robot is None else int(robot)
+        entry = request_vehicle(self._described(), number, [*map(int, near)], self._fleet_key)
+        self.urls[entry.id] = entry.url
+        return entry.id
 
     def wait_until_settled(self, timeout_s: float = 120.0) -> None:
         """Wait until the input is played out, and this machine's running robots are settled and stay so.

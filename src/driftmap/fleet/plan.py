@@ -99,6 +99,11 @@ class Layout:
         if plan.base_port is not None and not 1 <= plan.base_port <= 65536 - needed:
             raise InputError(f"--base-port {plan.base_port} leaves no room for {needed} ports")
 
+    def enrol(self, robot: int, index: int) -> None:
+        """It comes last on that machine, so that the others keep their ports."""
+        self.robots_on[index].append(robot)
+        self.machine_of[robot] = index
+
     def shards_on(self, index: int) -> list[list[int]]:
         own = self.robots_on[index]
         return _split(own, min(math.ceil(len(own) / ROBOTS_PER_SHARD), MAX_SHARDS))

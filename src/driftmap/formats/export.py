@@ -191,7 +191,7 @@ class _Export:
     def _true_poses(self, truth: Truth, robot: int, poses: Estimates) -> tuple[list[int], Floats]:
         """Which of the poses have a true value, and those values."""
         source, ids = self._source, poses.ids.tolist()
-        if isinstance(source, Shift):
+        if isinstance(source, Shift) and robot < source.scenario.robots:  # No other was generated.
             return list(range(len(ids))), source.true_poses(robot, poses.ids)
         path = truth.poses.get(robot, {})
         known = [i for i, pose in enumerate(ids) if pose in path]

@@ -164,6 +164,14 @@ class Pulse(msgspec.Struct, kw_only=True):
     measurements: int | None = None  # How many the published evidence covers, if the engine counts them.
 
 
+class Refused(msgspec.Struct, frozen=True):
+    """A sender that the robot hears, and won't talk to. Its id is only what it says."""
+
+    robot: int
+    address: str
+    why: str
+
+
 class Status(Heading, kw_only=True):
     """How a robot is doing. Its ages are those of the belief as last solved: a query may find lower ones."""
 
@@ -185,6 +193,7 @@ class Status(Heading, kw_only=True):
     unsound: list[tuple[int, int, int]] = []
     distrusted: list[tuple[int, int, int]] = []
     left_out: list[tuple[int, int, int]] = []
+    refused: list[Refused] = []
 
 
 @dataclass(frozen=True)

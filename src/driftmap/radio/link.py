@@ -62,24 +62,33 @@ class Links:
         seed: int = 0,
         shared_channel: bool = False,
     ) -> None:
-        self._robots = sorted(robots)
+        self._robots = set(robots)
         self._shared_channel = shared_channel
         self._random = random.Random(seed)
-        own = self._robots if senders is None else sorted(senders)
+        own = sorted(self._robots if senders is None else senders)
         self._directions: dict[tuple[int, int], _Direction] = {}
-        self._in_range: dict[int, dict[int, _Direction]] = {sender: {} for sender in own}
-        self._channel_busy_until_s = dict.fromkeys(own, -math.inf)
-        self._air_s = dict.fromkeys(own, 0.0)
+        self._in_range: dict[int, dict[int, _Direction]] = {}
+        self._channel_busy_until_s: dict[int, float] = {}
+        self._air_s: dict[int, float] = {}
         self._isolated: set[int] = set()
         self._cuts: set[tuple[int, int]] = set()
         self._on_air: list[tuple[float, int, _Direction, int, bytes]] = []
         self._tickets = 0
-        self._oldest: dict[int, list[Delivery]] = {sender: [] for sender in own}
-        self._newest: dict[int, deque[Delivery]] = {s: deque(maxlen=REMEMBERED_PER_SENDER) for s in own}
-        self._offered = dict.fromkeys(own, 0)
-        if all_linked:
-            for sender in own:
-                self._in_range[sender] = {r: self._direction(sender, r) for r in self._robots if r != sender}
+        self._oldest: dict[int, list[Delivery]] = {}
+        self._newest: dict[int, deque[Delivery]] = {}
+        self._offered: dict[int, int] = {}
+        for sender in own:
+            self.enrol(sender, True)
+            others = sorted(self._robots - {sender}) if all_linked else ()
+            self._in_range[sender] = {other: self._direction(sender, other) for other in others}
+
+    def enrol(self, robot: int, is_sender: bool) -> None:
+        """One more robot, whose links are all down."""
+        self._robots.add(robot)
+        if is_sender:
+            self._in_range[robot], self._oldest[robot], self._offered[robot] = {}, [], 0
+            self._channel_busy_until_s[robot], self._air_s[robot] = -math.inf, 0.0
+            self._newest[robot] = deque(maxlen=REMEMBERED_PER_SENDER)
 
     def apply(self, event: LinkEvent, now_s: float) -> None:
         """Set a link's state from now on. The event's own time is not read: replays run at any speed."""

@@ -77,6 +77,12 @@ class Relay:
         if distant:
             self._distant.update(routes)
 
+    def enrol(self, robot: int, is_own: bool) -> None:
+        """One more robot has joined the fleet, here or at another relay."""
+        self._links.enrol(robot, is_own)
+        if is_own:
+            self._addresses[robot] = None
+
     def admit(self, own: str, names: Sequence[str]) -> None:
         """This machine's name in its fleet, and those of the machines to be heard."""
         self._tag = _tag_of(own)

@@ -17,14 +17,17 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
+import msgspec
+
 from driftmap.exchange import DamagedArchiveError
+from driftmap.model.answers import Status
 from driftmap.radio import envelope
+from driftmap.robot.addresses import AddressBook
 from driftmap.robot.front import Front
 from driftmap.robot.settings import Address
 from driftmap.system.clock import Clock
 
 MAX_PACKETS_AT_ONCE = 64  # Then HTTP gets its turn.
-FORGET_AFTER_S = 60.0  # An address from which nothing has come. By then its session has closed.
 _KERNEL_STAMPS = sys.platform == "linux"
 _SO_TIMESTAMP = 29  # Linux's, which `socket` does not name.
 _TIMEVAL = struct.Struct("ll")
@@ -48,7 +51,7 @@ class Radio:
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
-        self._heard: dict[int, tuple[Address, float]] = {}  # By robot: where from, and when.
+        self._book = AddressBook(front.robot, peers or {})
         self._gathering = False
         self._drained_s = -math.inf
         self._can_gather = peers is None or _KERNEL_STAMPS
@@ -61,6 +64,12 @@ class Radio:
         self._loop.remove_reader(self._udp)
         if self._timer is not None:
             self._timer.cancel()
+
+    def explained(self, status: Status) -> Status:
+        """With whom the robot refuses, and if nothing else is amiss, why it may lack a peer."""
+        now_s = self._clock.steady_s
+        reason = status.reason or self._book.trouble(bool(status.peers), now_s)
+        return msgspec.structs.replace(status, refused=self._book.refused(now_s), reason=reason)
 
     def pump(self) -> None:
         """Reads what has come, sends what is due, and sets the timer for what is not yet."""
@@ -98,7 +107,7 @@ class Radio:
                     datagram, max(since_s, arrived_s) if arrived_s < now_s else now_s
                 )
                 if address and sender is not None:
-                    self._heard[sender] = address, now_s
+                    self._book.hear(sender, address, now_s)
         return False
 
     def _read(self) -> tuple[list[envelope.Addressed], Address | None]:
@@ -129,10 +138,7 @@ class Radio:
                 with suppress(OSError):
                     self._udp.send(packet)
             return
-        self._heard = {x: heard for x, heard in self._heard.items() if now_s < heard[1] + FORGET_AFTER_S}
-        known = {**self._peers, **{robot: address for robot, (address, _) in self._heard.items()}}
         for to, datagram in datagrams:
-            addresses = {*self._peers.values(), *known.values()} if to is None else {known.get(to)}
-            for address in filter(None, addresses):
+            for address in self._book.destinations(to, datagram, now_s):
                 with suppress(OSError):
                     self._udp.sendto(datagram, address)

@@ -122,7 +122,12 @@ class Drawer:
             return Truth()  # It is for the audit to complain of this; a map can be drawn without it.
 
     def _true_poses(self, robot: int, poses: Sequence[int], dim: int) -> Floats:
-        if self._shift and poses and robot in self._shift.robots and dim == self._shift.scenario.dimension:
+        if (
+            self._shift
+            and poses
+            and robot < self._shift.scenario.robots
+            and dim == self._shift.scenario.dimension
+        ):
             return (self._source if isinstance(self._source, FurtherShift) else self._shift).true_poses(
                 robot, poses
             )

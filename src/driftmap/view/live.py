@@ -13,6 +13,7 @@ from aiohttp import web
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, Outcome
 from driftmap.model.errors import InputError
+from driftmap.model.source import stations_of
 from driftmap.robot.api.guard import guard
 from driftmap.view.beliefs import Follower, Trails
 from driftmap.view.caller import Caller
@@ -31,8 +32,12 @@ _HEADERS = {"Cache-Control": "no-store", "Content-Security-Policy": "frame-ances
 
 class LivePage:
     def __init__(self, subject: Subject, session: aiohttp.ClientSession) -> None:
-        self._subject = subject
-        self._caller, self._drawer = Caller(session, subject.describe().urls()), Drawer(subject.source)
+        self._subject, self._session, self._drawer = subject, session, Drawer(subject.source)
+        self._open()
+
+    def _open(self) -> None:
+        subject = self._subject
+        self._caller = Caller(self._session, subject.describe().urls())
         self._overview = Overview(subject, self._caller)
         self._trails = Trails(self._overview.robots, self._overview.accounts, self._caller, self._drawer)
         self._sightings = Sightings(subject, self._caller)
@@ -60,11 +65,21 @@ class LivePage:
             yield f"http://{HOST}:{listener.getsockname()[1]}{root}"
         finally:
             await runner.cleanup()
-            self._overview.close()
-            self._trails.close()
-            self._sightings.close()
-            for follower in self._followers.values():
-                follower.close()
+            self._close()
+
+    def _close(self) -> None:
+        self._overview.close()
+        self._trails.close()
+        self._sightings.close()
+        for follower in self._followers.values():
+            follower.close()
+
+    def _follow_additions(self) -> None:
+        """A fleet that has grown is looked at afresh, and a browser then loads the page again."""
+        if len(self._subject.describe().urls()) != len(self._overview.robots):
+            self._close()
+            self._open()
+            self.__dict__.pop("_html", None)
 
     @cached_property
     def _html(self) -> str:
@@ -73,6 +88,7 @@ class LivePage:
             "name": source.name,
             "duration_s": source.duration_s,
             "robots": list(map(str, self._overview.robots)),
+            "stations": list(map(str, stations_of(source))),
             "elsewhere": list(map(str, self._subject.describe().elsewhere)),
             "report": str(self._subject.report or ""),
             "ground": self._drawer.ground(),
@@ -80,9 +96,11 @@ class LivePage:
         return page(source.name, asset("live.html"), ["roster.js", "live.js"], data)
 
     async def _page(self, request: web.Request) -> web.Response:
+        self._follow_additions()
         return web.Response(text=self._html, content_type="text/html", headers=_HEADERS)
 
     async def _fleet(self, request: web.Request) -> web.Response:
+        self._follow_additions()
         return _json(await self._overview.state())
 
     async def _paths(self, request: web.Request) -> web.Response:

@@ -60,7 +60,7 @@ class _Roll(NamedTuple):
 
 class Overview:
     def __init__(self, subject: Subject, caller: Caller) -> None:
-        self.robots = sorted(subject.source.robots)
+        self.robots = sorted(subject.describe().urls())
         self.accounts: dict[int, Account] = {}  # Of the robots that answered when last asked.
         self._subject, self._caller = subject, caller
         self._lags = Lags(self.robots, caller, lambda: subject.now_s)
@@ -80,20 +80,27 @@ class Overview:
         subject, place = self._subject, {robot: n for n, robot in enumerate(self.robots)}
         standings, median_lag_s, links = self._roll()
         loads = [(place[k.a], place[k.b], round(self._busier_way(k.a, k.b) / k.kbps, 2)) for k in links]
-        shift_s, stopped_s = min(subject.now_s, subject.source.duration_s), subject.stopped_s
-        times_s = np.array([stopped_s.get(robot, shift_s) for robot in self.robots])
+        shift_s = min(subject.now_s, subject.source.duration_s)
         return FleetState(
             shift_s=shift_s,
             quiet_for_s=subject.quiet_for_s,
             answered=subject.answered,
             standings=standings,
             median_lag_s=median_lag_s,
-            positions=packed(shift.positions(times_s))
-            if isinstance(shift := today(subject.source), Shift)
-            else None,
+            positions=self._positions(shift_s),
             links=None if subject.links is None else loads,
             plots=self._plots(),
         )
+
+    def _positions(self, shift_s: float) -> bytes | None:
+        """No simulator drives a vehicle that was added, so its place is NaN."""
+        if not isinstance(shift := today(self._subject.source), Shift):
+            return None
+        stopped_s = self._subject.stopped_s
+        known = shift.positions(np.array([stopped_s.get(robot, shift_s) for robot in shift.robots]))
+        places = np.full((len(self.robots), known.shape[1]), np.nan)
+        places[np.isin(self.robots, shift.robots)] = known
+        return packed(places)
 
     def close(self) -> None:
         self._sampling.cancel()

@@ -38,7 +38,7 @@ class _Log:
 class Sightings:
     def __init__(self, subject: Subject, caller: Caller) -> None:
         self._subject, self._caller = subject, caller
-        self._logs = dict.fromkeys(subject.source.robots, _Log(np.empty(0, _TRACK), 0, 0))
+        self._logs = dict.fromkeys(subject.describe().urls(), _Log(np.empty(0, _TRACK), 0, 0))
         self._wanted: dict[int, int] = {}  # By robot, the last `seq` that any map holds,
         self._tried: dict[int, int] = {}  # and the last that was read, or asked for in vain.
         self._reading = Paced(self._read, 0.0, longest_rest_s=0.0)
@@ -80,7 +80,7 @@ class Sightings:
                 for robot, last in sorted(
                     self._wanted.items(), key=lambda x: self._tried.get(x[0], -1) >= x[1]
                 ):
-                    if isinstance(source := self._subject.source, Shift):
+                    if isinstance(source := self._subject.source, Shift) and robot in source.robots:
                         await self._work_out(source, robot, last)
                     elif self._logs[robot].count <= last:
                         await self._fetch(robot)

@@ -8,7 +8,9 @@ few of those it hears, so that its costs don't grow with the crowd.
 import math
 import random
 from collections.abc import Callable, Mapping
-from typing import NamedTuple
+from typing import Literal, NamedTuple
+
+import msgspec
 
 from driftmap.exchange.tempo import ECONOMY, HURRY, Tempo
 from driftmap.exchange.wire import (
@@ -40,6 +42,23 @@ class Terms(NamedTuple):
     life: int
     theirs: int
     ours: int
+
+
+class Sender(NamedTuple):
+    """Whose a datagram says that it is. One that is sealed by this fleet, but not fresh, may be old."""
+
+    robot: int
+    life: int
+    proof: Literal["none", "sealed", "fresh"]
+
+
+def foreign_sender(datagram: bytes) -> Sender | None:
+    """Of a beacon under another key or version of the wire, all of which lay it out alike."""
+    try:
+        greeting = decode_greeting(datagram[1:-MAC_BYTES])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
+    return Sender(greeting.sender, greeting.life, "none") if isinstance(greeting, Beacon) else None
 
 
 class _Attempt:
@@ -91,20 +110,21 @@ class Greeter:
     def is_shaking_hands(self) -> bool:
         return any(attempt.tries < HELLO_TRIES for attempt in self._attempts.values())
 
-    def receive(self, datagram: bytes, now_s: float) -> tuple[int, Terms | Cry | None]:
+    def receive(self, datagram: bytes, now_s: float) -> tuple[Sender, Terms | Cry | None]:
         """Take in a greeting. Returns its sender, and the terms of any session that it opens, or its news."""
         if not datagram or datagram[0] != GREETING_BYTE or not self._seal.holds(datagram):
             raise Malformed("not a datagram of this fleet and wire version")
         greeting = decode_greeting(datagram[1:-MAC_BYTES])
+        sender = Sender(greeting.sender, greeting.life, "sealed")
         if isinstance(greeting, Cry):
             session = self._sessions.get(greeting.sender)
-            return greeting.sender, greeting if session and session.life == greeting.life else None
+            return sender, greeting if session and session.life == greeting.life else None
         if isinstance(greeting, Hello):
             if (greeting.recipient, greeting.recipient_life) == (self._robot, self._life):
-                return greeting.sender, self._take_hello(greeting, now_s)
+                return sender, self._take_hello(greeting, now_s)
         elif greeting.sender != self._robot:
             self._take_beacon(greeting, now_s)
-        return greeting.sender, None
+        return sender, None
 
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         out, self._replies = self._replies, []

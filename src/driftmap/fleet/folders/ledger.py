@@ -7,7 +7,7 @@ finds it can trust it, and whoever doesn't must ask the robots what they hold.
 import asyncio
 import contextlib
 import zlib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -76,8 +76,9 @@ def entries_in(folder: RunFolder) -> Entries | None:
 class Ledger:
     """Open it before any robot starts, and close it once they have all ended."""
 
-    def __init__(self, folder: RunFolder, robots: Iterable[int]) -> None:
-        self._folder, self._robots = folder, list(robots)
+    def __init__(self, folder: RunFolder, robots: Collection[int]) -> None:
+        """`robots` may grow."""
+        self._folder, self._robots = folder, robots
         self._entries: Entries | None = None
 
     def open(self) -> None:

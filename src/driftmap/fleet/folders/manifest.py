@@ -43,7 +43,7 @@ class _Unmade:
 
     def __init__(self, day: Shift, truth: Truth | None) -> None:
         self.name, self.robots, self.duration_s = day.name, day.robots, day.duration_s
-        self.scenario, self.grid, self._truth = day.scenario, day.grid, truth
+        self.scenario, self.grid, self.stations, self._truth = day.scenario, day.grid, day.stations, truth
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         return iter(())
@@ -69,6 +69,7 @@ class _Contents(msgspec.Struct, kw_only=True):
     in_audit: bool = False  # It is finished, and its own audit has not ended.
     machines: dict[int, str] = {}  # The fleet's `Roster`.
     about: About | None = None  # Of an input that is named and not copied.
+    added: dict[int, list[int]] = {}  # The vehicles that joined the running fleet, with their neighbours.
 
 
 class Manifest:
@@ -132,6 +133,15 @@ class Manifest:
     def note_start(self, elapsed_s: float, lead_s: float) -> None:
         self._contents.started_at, self._contents.lead_s = time.time() - elapsed_s, lead_s
         self._try_write()
+
+    @property
+    def added(self) -> dict[int, list[int]]:
+        return self._contents.added
+
+    def note_added(self, robot: int, near: list[int]) -> None:
+        contents = msgspec.structs.replace(self._contents, added=self.added | {robot: near})
+        write_json(self._folder.manifest, contents, durable=True)
+        self._contents = contents
 
     def roster(self) -> Roster:
         def keep(names: dict[int, str]) -> None:

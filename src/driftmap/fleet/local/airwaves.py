@@ -71,6 +71,15 @@ class Airwaves:
         """Call every relay."""
         return await asyncio.gather(*(relay.call(method, *args, **kwargs) for relay in self.relays))
 
+    async def enrol(self, robot: int, near: Sequence[int]) -> None:
+        """The first relay takes one more robot, with a lasting link to each of those."""
+        mate = min(self._shards[0])
+        self._shards[0].add(robot)
+        self.uplinks[robot], self._routes[robot] = self.uplinks[mate], self._routes[mate]
+        await asyncio.gather(*(x.call(Relay.enrol, robot, x is self.relays[0]) for x in self.relays))
+        await self.route_locally()
+        await self._apply([LinkEvent(0.0, robot, other, True) for other in near])
+
     async def route_locally(self) -> None:
         await self.tell(Relay.route, self._routes, False)
 

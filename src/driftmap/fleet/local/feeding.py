@@ -92,6 +92,7 @@ class Feeding:
             or robot in self.stuck
             or (robot in self._finished and member.changed_s == self._seen_s[robot])
             for robot, member in members.items()
+            if robot in self._feeder_of
         )
 
     def owed(self, robot: int, wiped_s: float) -> int | None:

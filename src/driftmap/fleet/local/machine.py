@@ -70,7 +70,7 @@ class Machine:
 
     def __init__(self, job: Assignment, nursery: Nursery, progress: Progress, stack: contextlib.ExitStack):
         plan, layout = job.plan, job.layout
-        self.job, self.progress = job, progress
+        self.job, self.progress, self._stack = job, progress, stack
         self.clock = nursery.clock
         options = f"{plan.fingerprint} {len(job.source.robots)} {job.source.duration_s}"
         self.roll = Roll(layout, job.index, options, plan.patience_s, self.clock, job.pace)
@@ -126,6 +126,13 @@ class Machine:
             is_relay=robot in relays_of(job.source),
             owed=past.measurements if past else 0,
         )
+
+    async def enrol(self, robot: int, near: Sequence[int]) -> None:
+        """Gives a robot that the input lacks its place, and a link to each of those. It has yet to start."""
+        await self.airwaves.enrol(robot, near)
+        self.job.layout.enrol(robot, self.job.index)
+        self.crew.members[robot] = Member(self._settings(robot, self._stack), self.job.host)
+        self.ledger.note(robot)
 
     @property
     def fleet_id(self) -> str:

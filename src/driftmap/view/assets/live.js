@@ -61,6 +61,7 @@ class Live {
     const [fleet, belief, trails] = answers;
     this.lost = answers.includes(null);
     if (this.lost) return this.show();
+    if (fleet.standings.length !== DATA.robots.length) return location.reload(); // A vehicle was added.
     Object.assign(this, { fleet, heard: new Date() });
     picked.belief = belief;
     if (belief.landmarks)
@@ -150,6 +151,7 @@ class Live {
     Object.assign(byId("progress"), { hidden: quiet_for_s !== null, value: shift_s / DATA.duration_s || 0 });
     const counts = [
       `${up} of ${counted(standings.length, "robot")} up`,
+      DATA.stations.length && `${DATA.stations.length} of them fixed`,
       counted(parts, "radio group"),
       (behind || !(settled || silent || unasked)) && `${behind || "none"} behind`,
       silent && `${silent} not heard from`,
@@ -171,7 +173,7 @@ class Live {
     const { robot, place, belief, landmarks, acting, outcome } = this.picked;
     const standing = this.lost ? null : this.fleet?.standings[place];
     const answering = standing && belief?.answering && !STOPPED.includes(standing.state);
-    byId("title").textContent = `Robot ${robot}`;
+    byId("title").textContent = `${["Robot", "Control room"][DATA.stations.indexOf(robot) + 1] ?? "Relay"} ${robot}`;
     badge(
       byId("state"),
       standing ? this.wordsOf(standing) : "",
@@ -209,6 +211,8 @@ class Live {
     const robots = DATA.robots.map((id, place) => ({
       id,
       colour: style.getPropertyValue(`--${standings[place].state}`),
+      fixed: DATA.stations.includes(id),
+      label: shortName(id),
       stopped: STOPPED.includes(standings[place].state),
       alone: standings[place].alone,
       standsOut: STOPPED.includes(standings[place].state) || standings[place].alone,
@@ -217,7 +221,7 @@ class Live {
         ...whyOf(standings[place]),
         ...(id in ages ? [`robot ${picked.robot}'s news of it is ${durationText(ages[id])} old`] : []),
       ],
-      ...(positions
+      ...(positions && !Number.isNaN(positions[3 * place])
         ? { position: positions.subarray(3 * place, 3 * place + 3), space: MINE }
         : endOf(pathOf(id))),
     }));

@@ -182,7 +182,7 @@ class Painter {
     const rank = ([robot]) => (robot.id === picked ? 0 : robot.standsOut ? 1 : 2);
     const named = this.placedRobots.filter((each) => few || rank(each) < 2).sort((a, b) => rank(a) - rank(b));
     for (const [robot, [x, y]] of named.slice(0, MOST_LABELS))
-      this.labelBeside(robot.id, x, y, robot.id === picked ? 12 : 7, INK.text);
+      this.labelBeside(robot.label ?? robot.id, x, y, robot.id === picked ? 12 : 7, INK.text);
     if (shown.length <= LABELLED_LANDMARKS)
       for (const i of shown.filter((i) => !disputed.has(i)))
         this.labelBeside(`tag ${landmarks.ids[i]}`, ...at(i), 4, INK.plain);
@@ -275,6 +275,12 @@ class Painter {
     if (robot.stopped) {
       const cross = new Path2D(`M${x - 4} ${y - 4}l8 8m0 -8l-8 8`);
       this.stroke(cross, robot.colour, 2);
+    } else if (robot.fixed) {
+      const [square, side] = [new Path2D(), 1.6 * radius];
+      square.rect(x - side / 2, y - side / 2, side, side);
+      pen.fillStyle = robot.alone ? INK.paper : robot.colour;
+      pen.fill(square);
+      this.stroke(square, robot.colour, 1.5);
     } else if (robot.alone) {
       this.stroke(circle(x, y, Math.max(radius - 1, 3)), robot.colour, 2);
     } else {

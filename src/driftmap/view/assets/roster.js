@@ -6,12 +6,19 @@ const MOST_REASONS = 8;
 const STOPPED = ["down", "paused", "starting"];
 const isBehind = ({ state }) => !["settled", "catching_up", "unasked"].includes(state);
 
+/** The control room is C, and the relays are R1, R2 and so on. */
+function shortName(robot) {
+  const place = DATA.stations.indexOf(robot);
+  return place < 0 ? robot : place ? `R${place}` : "C";
+}
+
 class Roster {
   constructor(pick) {
     this.button = (robot, text) =>
       element("button", { value: robot, ariaLabel: `robot ${robot}`, onclick: () => pick(robot) }, text);
-    const named = DATA.robots.length <= NUMBERED_ROBOTS && DATA.robots.every((robot) => robot.length <= 3);
-    this.chips = DATA.robots.map((robot) => this.button(robot, named ? robot : ""));
+    const names = DATA.robots.map(shortName);
+    const named = names.length <= NUMBERED_ROBOTS && names.every((name) => name.length <= 3);
+    this.chips = DATA.robots.map((robot, place) => this.button(robot, named ? names[place] : ""));
     const headed = (chip, place) => (named || place % ROW ? [chip] : [element("span", {}, chip.value), chip]);
     byId("robots").classList.toggle("many", !named);
     byId("robots").append(...this.chips.flatMap(headed));

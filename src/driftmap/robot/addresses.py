@@ -1,0 +1,86 @@
+"""Where a robot with no simulator finds its peers, and whom it has refused.
+
+A greeting is the same every time, so a copy of one can come from anywhere. Its address is only *claimed*, and
+gets nothing but the answering greeting. An address is *proved* by a datagram that can't have been heard
+before. A stray copy may thus add an address, but never displaces one: that takes half a minute in which
+the robot is heard elsewhere, or a new life of it.
+"""
+
+from collections.abc import Mapping
+
+from driftmap.exchange.links.channel import handle_of
+from driftmap.exchange.links.greeter import Sender
+from driftmap.model.answers import Refused
+from driftmap.robot.settings import Address
+
+FORGET_AFTER_S = 30.0  # Three keep-alives of the idlest session.
+MOST_ADDRESSES = 4  # Of each kind, for one robot.
+MOST_REFUSED = 16  # Anybody can send what is refused.
+_FOREIGN = "it has another fleet key, or another release"
+_TWIN = "two running robots have this id"
+
+_Heard = dict[int, dict[Address, float]]  # By robot and address: when last. The oldest comes first.
+
+
+class AddressBook:
+    """`named` has the peers that the robot was started with, and may change as their names are looked up."""
+
+    def __init__(self, robot: int, named: Mapping[int, Address]) -> None:
+        self._robot, self._named = robot, named
+        self._claimed: _Heard = {}
+        self._proved: _Heard = {}
+        self._lives: dict[int, tuple[int | None, int]] = {}  # Of the last two sessions with each robot.
+        self._refused: dict[Address, tuple[float, Refused]] = {}
+
+    def hear(self, sender: Sender, address: Address, now_s: float) -> None:
+        robot = sender.robot
+        if sender.proof == "none" or robot == self._robot:
+            return self._refuse(robot, address, _FOREIGN if sender.proof == "none" else _TWIN, now_s)
+        before, last = self._lives.get(robot, (None, None))
+        if sender.proof == "fresh" and sender.life != last:
+            self._lives[robot], self._proved[robot] = (last, sender.life), {}
+            if sender.life == before:  # A life that has ended never comes back.
+                self._refuse(robot, address, _TWIN, now_s)
+        heard = (self._proved if sender.proof == "fresh" else self._claimed).setdefault(robot, {})
+        heard.pop(address, None)
+        heard[address] = now_s
+        while len(heard) > min(MOST_ADDRESSES, len(_recent(heard, now_s))):
+            del heard[next(iter(heard))]
+
+    def destinations(self, to: int | None, datagram: bytes, now_s: float) -> set[Address]:
+        """Of a datagram for one robot, or for all."""
+        if to is None:
+            return {*self._named.values()}.union(*self._proved.values())
+        found = {*self._proved.get(to, ())}
+        if handle_of(datagram) is None:
+            found |= _recent(self._claimed.get(to, {}), now_s)
+        if to in self._named and (not found or handle_of(datagram) is None):
+            found.add(self._named[to])
+        return found
+
+    def refused(self, now_s: float) -> list[Refused]:
+        return [entry for at_s, entry in self._refused.values() if now_s < at_s + FORGET_AFTER_S]
+
+    def trouble(self, has_peers: bool, now_s: float) -> str:
+        """Why it is without a peer that it might have. One that is refused is told nothing by the other."""
+        reasons = [f"it refuses robot {x.robot} at {x.address}: {x.why}" for x in self.refused(now_s)[-3:]]
+        if not has_peers and (named := [x for x in sorted(self._named.items()) if x[0] != self._robot]):
+            some = ", ".join(f"robot {robot} at {_text(address)}" for robot, address in named[:3])
+            causes = "it may be down or out of range, or have another fleet key or release"
+            reasons.append(f"it has no link to {some}{' or the others' * (len(named) > 3)}: {causes}")
+        return "; ".join(reasons)
+
+    def _refuse(self, robot: int, address: Address, why: str, now_s: float) -> None:
+        self._refused.pop(address, None)
+        self._refused[address] = now_s, Refused(robot, _text(address), why)
+        if len(self._refused) > MOST_REFUSED:
+            del self._refused[next(iter(self._refused))]
+
+
+def _recent(heard: Mapping[Address, float], now_s: float) -> set[Address]:
+    return {address for address, at_s in heard.items() if now_s < at_s + FORGET_AFTER_S}
+
+
+def _text(address: Address) -> str:
+    host, port = address
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
