@@ -8,8 +8,9 @@ if TYPE_CHECKING:
     from driftmap.fleet.errors import FleetError
     from driftmap.fleet.handle import Fleet, RunningFleet
     from driftmap.model.errors import InputError
+    from driftmap.world.walls import Walls
 
-__all__ = ["Fleet", "FleetError", "InputError", "RobotClient", "RobotError", "RunningFleet"]
+__all__ = ["Fleet", "FleetError", "InputError", "RobotClient", "RobotError", "RunningFleet", "Walls"]
 
 _MODULE_OF = {
     "Fleet": "fleet.handle",
@@ -18,6 +19,7 @@ _MODULE_OF = {
     "RobotClient": "client",
     "RobotError": "client",
     "RunningFleet": "fleet.handle",
+    "Walls": "world.walls",
 }
 
 

@@ -10,11 +10,12 @@ import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import Literal, Self, TypeVar
+from typing import TYPE_CHECKING, Literal, Self, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 import msgspec
 import numpy as np
+from numpy.typing import ArrayLike
 
 from driftmap.model import answers
 from driftmap.model.answers import (
@@ -25,14 +26,19 @@ from driftmap.model.answers import (
     levels_from_json,
     nearby_from_json,
 )
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Estimates, Joint
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, decode_as_written, encodable
 from driftmap.system.tokens import authorization
 
+if TYPE_CHECKING:
+    from driftmap.clearance import Clearance
+    from driftmap.world.walls import Walls
+
 PoseId = int | Literal["now"]  # "now" is the robot's newest pose.
 POST_MEASUREMENTS = 2000  # At most this many in one request, and in one page that is read back.
+_JOINT_TAGS = 100  # In one query.
 _TRY_AGAIN = (429, 503)
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.02, 1.0
 
@@ -230,6 +236,18 @@ class RobotClient:
         [level_m] = levels_from_json([answer.protection_m]).tolist()
         fields: dict = _dated(answer) | {"disputed": answer.disputed, "protection_m": level_m}
         return Relative(frame=answer.frame, mean=mean, covariance=covariance, **fields)
+
+    def clearance(
+        self, route: ArrayLike, walls: "Walls", confidence: float = 0.95, radius_m: float = 0.0
+    ) -> "Clearance":
+        """How far a vehicle of that radius stays from the walls, on straight legs between those points."""
+        from driftmap.clearance import clearance_of  # It brings SciPy, which nothing else here needs.
+
+        def protection_m(tags: Ints) -> float:
+            groups = np.array_split(tags, len(tags) // _JOINT_TAGS + 1)
+            return max(float(self.joint(some.tolist()).protection_m.max()) for some in groups)
+
+        return clearance_of(route, walls, self.map(), protection_m, confidence, radius_m)
 
     def status(self) -> Status:
         return self._get(Status, "/v1/status", {})

@@ -28,6 +28,8 @@ LONGEST_M = 2e6
 YES, NO = ("true", "t", "yes", "y", "1", "1.0"), ("false", "f", "no", "n", "0", "0.0", "none", "")
 
 Found = TypeVar("Found")
+_UNREADABLE = OSError, EOFError, zlib.error, ValueError, RecursionError
+_Width = Annotated[float, msgspec.Meta(gt=0, le=100)]
 Position = Annotated[list[Annotated[float, msgspec.Meta(ge=-1e8, le=1e8)]], msgspec.Meta(min_length=2)]
 
 
@@ -70,9 +72,33 @@ def read_drawing(path: Path, dimension: int, join_crossings: bool, plain: bool =
     """Read `plain`, legs stay apart, no line meets itself, a depth is a height, and a missing one is 0."""
     try:
         drawing = _read(path, dimension, join_crossings, plain)
-    except (OSError, EOFError, zlib.error, ValueError, RecursionError) as error:
+    except _UNREADABLE as error:
         raise InputError(f"mine.centre_lines: {path}: {error}") from None
     return drawing._replace(notes=[f"{path}: {note}" for note in drawing.notes])
+
+
+def read_widths(path: Path, width_m: float | None) -> tuple[list[Floats], list[float]]:
+    """Each line in metres, as it was drawn, and its feature's `width_m`, or else that one."""
+
+    def widths_in(feature: _Node) -> Iterator[float]:
+        own = {name.strip().lower(): value for name, value in (feature.properties or {}).items()}
+        for _ in _lines_in(feature):
+            if (width := width_m if own.get("width_m") in (None, "") else own["width_m"]) is None:
+                raise InputError("it has no width_m, and none is given for such lines")
+            try:
+                yield msgspec.convert(
+                    width.strip() if isinstance(width, str) else width, _Width, strict=False
+                )
+            except msgspec.ValidationError:
+                raise InputError(f"width_m is {width!r}; write a number of metres, up to 100") from None
+
+    try:
+        lines = _lines_of(root := _root_of(path), 3, plain=False)[0]
+        if not (length_m := sum(line.chainage_m[-1] for line in lines)) <= LONGEST_M:
+            raise InputError(f"it has {length_m:g} m of tunnel; are its units metres?")
+        return [line.points for line in lines], [width for _, width in _numbered(root, widths_in)]
+    except _UNREADABLE as error:
+        raise InputError(f"{path}: {error}") from None
 
 
 def _read(path: Path, dimension: int, join_crossings: bool, plain: bool) -> Drawing:
