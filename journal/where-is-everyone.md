@@ -1,0 +1,57 @@
+# The newest pose, every peer's last pose, and a route's clearance
+
+## The problem
+
+Tried as a robot's developer would, a fresh pose cost a solve: 26 ms in the median for one robot, 114 ms at p99 in a fleet of 24, and 1.4 to 2 s after seven
+minutes in a spiral. A loop at 20 Hz made 74% of its turns. A control room had to ask each vehicle by radio, which took 11 s for 23, and one that was out of
+reach gave 504. Poses had no times. The aims were 5 ms at p99 on 7,500 tags, and every peer's pose for at most 10% more bytes.
+
+## The newest pose
+
+| option | why it was or wasn't taken |
+| --- | --- |
+| a filter against the tags' marginals, with their correlations bounded | Reasoned only. Tags that are each 0.5 m uncertain and 8 m apart bound the heading by 60 mrad, where the truth is 1 |
+| a Schmidt filter on the last belief's joint covariance | Reasoned only. It is right, but is a second place that gates sightings, finds slips and widens, and it needs the belief, which the other thread is rebuilding |
+| **the last solve, carried on by odometry** | Built. It is an estimate from a part of the data with its own covariance, so it can't be tighter than the batch. All judging stays in the solve |
+
+Carrying works only when somebody asks, so a fleet that nobody asks pays for one pose after each solve. An ask also starts a solve in the background, in a
+tenth of the time. Odometry's own noise does not cover a biased wheel or gyro over seconds, so both are carried as unknowns of 1% and 0.1°/s. After 5 to 10 s that
+made the widest axis 5 to 10 times the full answer's, and the narrowest 1.06 to 1.23 times. What it can't cover is a slip since the last solve, so
+the answer says how long that has been.
+
+## Peers' poses
+
+The first idea was to flood each robot's own answer. It fails three ways. A robot solves only every minute or two, and what it sends must not depend on who asked
+it. An answer goes stale when a far loop closes, which a dead owner can't mend. And at the stop it could leave only after the last solve, so "settled" would either
+lie or wait for one more flood. Pinning the last pose reuses the conditionals, but adds 400 variables to every solve.
+
+So a robot says where it is in the frame that two tags span (three in space), or in that of its last pin, and each holder places that on its own map. It rides in the
+state that goes out with each piece anyway. Gains make it follow the shape of the nearby tags. They come from a regression on the ways in which that shape may
+yet move, and tags are added until what is left is 2 mm in sigma.
+
+| six robots, 70 s, seed 3; against the owner's own answer | bytes | mm | mrad | sigma ratio |
+| --- | --- | --- | --- | --- |
+| no gains, diagonal noise; 2D | 22 | 3 to 16 | up to 3.1 | 1.12 to 2.05 |
+| with gains and a full triangle; 2D | 23 to 28 | 0.5 to 1.4 | up to 0.10 | 1.05 to 1.22 |
+| no gains; 3D | 28 | 3.5 to 11 | up to 2.1 | up to 2.47 |
+| with gains; 3D | 53 | 0.5 to 1.2 | up to 0.14 | 1.11 to 1.18 |
+| the pose is a variable already, as on raw path | 11 | 0 | 0 | 1 |
+
+The rows without gains are from mid-shift, where the owner also has later sightings, so they overstate what the gains buy. I had guessed 50 bytes for gains in the
+plane, and built two forms so as to pay that only at a stop. At 2 to 6 bytes more, one form was enough. Forty robots of `underfold` for 100 s send 4.7% more
+(`python -m benchmarks.newest_pose bytes --seconds 100`).
+
+Once the fault search judged both calls, 3 of its first 60 schedules failed. In one a tag had moved, and the word hung from its other place; the tags' ambiguity is now added.
+In two the judge asked for the newest pose of a robot whose disk had lost it, which nobody can give.
+
+## Times of poses
+
+Reading them from the log would decode 1.4 million measurements for a snapshot at hour 8. Rounding to a microsecond would turn 0.15000000000000002 into 0.15, and a client
+may look its own times up. So the robot keeps pages of second differences of the times' bits, which is exact, and for a steady clock about a bit a pose.
+
+## Clearance
+
+The walls are known from a drawing, in the mine's frame, and a vehicle steers by tags. So its error against the walls is the map's own, and the marginal of the
+nearest tag is the right figure, unlike for the distance to a tag. A rigid fit to several tags would be tighter by their few centimetres of scatter, and would need a
+joint covariance for each point. A tag counts only on the route's level and with no rock between, since 11 of 20 tags in one `nearby` answer were over 12 m above or below.
+Round ends on lines would have put half a width of room beyond every face.
