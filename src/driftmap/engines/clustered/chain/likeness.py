@@ -14,13 +14,19 @@ MOST_MOVE = 0.015  # Of a landmark, over its range. A sigma across the ray goes 
 _MOST_GAIN, _MOST_STRAY_M = 1.024, 0.004  # What rounding leaves of the 5% margin, and of the centimetre.
 
 
-def serves(linearised: Fit, believed: Fit, arms_m: Floats | float = np.inf) -> bool:
-    """Both are of one chain, and in one frame. Each landmark's stated ellipse turns on an arm that long."""
+def serves(
+    linearised: Fit, believed: Fit, arms_m: Floats | float = np.inf, moves: Floats | None = None
+) -> bool:
+    """Both are of one chain, and in one frame. Each landmark's stated ellipse turns on an arm that long.
+
+    `moves` are the landmarks' against what they are stated from, unless that is the frame.
+    """
     ranges = ranges_m(linearised)
     if not (np.abs(ranges_m(believed) - ranges) <= MOST_MOVE * ranges).all():
         return False
     # A move across the ray keeps the range, but turns the ellipse, and costs d² / 2 ranges along it.
-    stated, moves_m = information(linearised), np.linalg.norm(believed.points - linearised.points, axis=1)
+    moves = believed.points - linearised.points if moves is None else moves
+    stated, moves_m = information(linearised), np.linalg.norm(moves, axis=1)
     whiten = np.linalg.inv(np.linalg.cholesky(information(believed) + TINY * np.eye(stated.shape[-1])))
     gains = np.sqrt(np.linalg.eigvalsh(whiten @ stated @ whiten.mT)[:, -1])
     least, most = np.sqrt(np.maximum(np.linalg.eigvalsh(stated)[:, [0, -1]], TINY)).T

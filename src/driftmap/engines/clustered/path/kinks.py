@@ -15,7 +15,9 @@ _FEW_TRIALS, _TRIALS = 4, 32
 _CLEARLY = 0.25  # Of what is allowed. A few trials have been wrong by that factor.
 # Errors in the turn along a piece add up along a tunnel as its sigmas do, so this share of the sigma is 8 mm
 # in the 2.5 m up to which path is summed. A sharp piece may have more: this angle is 1 cm at 800 m.
-_MOST_SHARE, _HARMLESS_RAD = 0.003, 12e-6
+# A pass that moves the tags so far also takes half of the term's weight. The plane keeps that in hand.
+# In space one sound pass at 7 m/s has a share of 0.002 to 0.004. See journal/fast-path.md.
+_MOST_SHARE, _HARMLESS_RAD = {2: 0.003, 3: 0.006}, 12e-6
 
 
 def is_faithful(piece: Elimination, root: Floats) -> bool:
@@ -43,4 +45,4 @@ def _error(piece: Elimination, root: Floats, trials: int) -> float:
         ends = piece.fit.rotations[[0, -1]] @ ends
     _, sigmas_rad, turns = np.linalg.svd((ends[1] - ends[0]) @ axes, full_matrices=False)
     errors_rad = sigmas_rad * np.sqrt(np.square(np.array(errors) @ turns.T).mean(axis=0))
-    return float((errors_rad / np.maximum(_MOST_SHARE * sigmas_rad, _HARMLESS_RAD)).max())
+    return float((errors_rad / np.maximum(_MOST_SHARE[dim] * sigmas_rad, _HARMLESS_RAD)).max())

@@ -16,7 +16,7 @@ _LENGTH, _ANGLE, _TORSION = int(Row.LENGTH), int(Row.ANGLE), int(Row.TORSION)
 
 
 @compiled
-def _tree(points: Floats) -> Bools:
+def shortest_tree(points: Floats) -> Bools:
     """Which points are joined: by the cheapest edge between two parts, again and again."""
     count, dim = points.shape
     joined, part, squares = (
@@ -57,7 +57,7 @@ def tree_rows(points: Floats) -> Ints:
     Each edge has a length. At each point, angles lead from its first neighbour to the others. In space the
     third and later neighbours have a torsion from the second, and so has each edge that goes on at both ends.
     """
-    joined, count = _tree(points), len(points)
+    joined, count = shortest_tree(points), len(points)
     first, second = np.full(count, -1), np.full(count, -1)
     for a in range(count):
         for b in range(count - 1, -1, -1):
