@@ -51,7 +51,7 @@ def test_no_quick_schedule_breaks_a_promise(seed):
     require_no_violation(case_for(seed))
 
 
-@pytest.mark.parametrize("aim", ["second-lives", "glimpses", "dead-odometry"])
+@pytest.mark.parametrize("aim", ["second-lives", "glimpses", "dead-odometry", "check-surveys"])
 def test_no_quick_aimed_schedule_breaks_a_promise(aim):
     require_no_violation(AIMS[aim](0))
 

@@ -18,7 +18,7 @@ _NO_IDS = np.empty(0, dtype=np.int64)
 
 @dataclass(frozen=True)
 class Suspects:
-    """Set aside means rejected or anonymous. A repeat of a measurement that is used is no suspect."""
+    """Set aside means rejected or anonymous. What one in use repeats or supersedes is no suspect."""
 
     counts: dict[int, Ints]  # By robot: for each kind, the four counts named above, among those included.
     good_aside: dict[Kind, Table]
@@ -75,6 +75,8 @@ def _of_kind(kind: Kind, logs: Sequence[Log], evidence: Evidence, false: Mapping
     if aside.any():
         first = originals(kind, table)
         spare = aside & np.isin(first, first[counted & ~aside])
+        if table.rank.any():
+            spare |= aside & table.outranked_by(table.where(counted & ~aside))
         counted, aside = counted & ~spare, aside & ~spare
     columns = np.array([counted & ~is_false, aside & ~is_false, counted & is_false, aside & is_false])
     counts = {log.robot: np.zeros((len(Kind), 4), dtype=np.int64) for log in logs}

@@ -66,12 +66,17 @@ class Table:
     target: Ints
     value: Floats
     root: Floats  # Whitens a residual: rootᵀ · root is the information.
+    rank: Ints  # Of a survey that supersedes others. Or 0.
 
     def __len__(self) -> int:
         return len(self.seq)
 
     def where(self, keep: Bools | Ints) -> "Table":
         return Table(*(getattr(self, column.name)[keep] for column in fields(self)))
+
+    def outranked_by(self, others: "Table") -> Bools:
+        others = others.where(others.rank > 0)
+        return np.any((self.target[:, None] == others.target) & (self.rank[:, None] < others.rank), axis=1)
 
     @staticmethod
     def joined(tables: Sequence["Table"]) -> "Table":
@@ -166,8 +171,9 @@ def _table_of(robot: int, kind: Kind, items: list[Any]) -> Table:
     if value.shape[1] == 7:
         value[:, 3:] /= np.linalg.norm(value[:, 3:], axis=1, keepdims=True)
     peer = column("peer" if kind in TO_PEERS else None, robot)
+    rank = np.array([item.rank or 0 for item in items]) if kind is Kind.SURVEY else column(None)
     return Table(
-        column(None, robot), column("seq"), column(pose, MINE_POSE), peer, column(target), value, root
+        column(None, robot), column("seq"), column(pose, MINE_POSE), peer, column(target), value, root, rank
     )
 
 

@@ -90,9 +90,24 @@ class PeerSighting(Noisy, tag="peer_sighting", kw_only=True):
 
 
 class Survey(Noisy, tag="survey", kw_only=True):
-    """A landmark's position in the mine's frame. Equal surveys are one piece of evidence."""
+    """A landmark's position in the mine's frame. Equal surveys are one piece of evidence.
+
+    One that `supersedes` has those with a lower number rejected, unless it is rejected itself. True is 1.
+    """
 
     landmark: Id
+    # Logs of earlier releases may have anything here, as an extra field.
+    supersedes: Annotated[Any, msgspec.Meta(extra_json_schema={"type": ["boolean", "integer"]})] = None
+
+    @property
+    def rank(self) -> int | None:
+        """None unless `supersedes` is absent, a boolean or a whole number."""
+        number = 0 if self.supersedes is None else self.supersedes
+        return (
+            int(number)
+            if isinstance(number, int | float) and 0 <= number < 2**63 and not number % 1
+            else None
+        )
 
 
 class Tilt(Noisy, tag="tilt", kw_only=True):

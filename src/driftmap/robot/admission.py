@@ -148,6 +148,8 @@ def check_values(measurement: Measurement) -> None:
         raise InputError("t must be finite")
     if isinstance(measurement, Start):
         return
+    if isinstance(measurement, Survey) and measurement.rank is None:
+        raise InputError("supersedes must be true, false or a whole number that is not negative")
     value = measurement.value
     is_pose = isinstance(measurement, PosePrior | Odometry | Closure)
     lengths = (3, 7) if is_pose else (2, 3)

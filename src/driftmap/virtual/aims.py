@@ -2,12 +2,14 @@
 
 import random
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Literal
 
-from driftmap.virtual.schedule import Episode
+from driftmap.model.measurements import Survey
+from driftmap.virtual.schedule import Episode, schedule_for
 from driftmap.virtual.trial import OVERTIME_S, Case, case_for
-from driftmap.virtual.twists import DeadOdometry, NewDrive, Twists
-from driftmap.virtual.worlds import Settings, World
+from driftmap.virtual.twists import CheckSurvey, DeadOdometry, NewDrive, Twists
+from driftmap.virtual.worlds import WORLDS, Settings, World
 
 _DISKS: tuple[Literal["empty", "stopped", "running"], ...] = "empty", "empty", "stopped", "running"
 
@@ -120,6 +122,26 @@ def clocks(seed: int) -> Case:
     return Case(World("tagged", seed, count, settings), episodes)
 
 
+def check_surveys(seed: int) -> Case:
+    """A false survey, a moved tag or any other is surveyed again, perhaps wrongly at first."""
+    draw = random.Random(f"check surveys {seed}")
+    count, duration_s = draw.choice([2, 3, 4]), draw.choice([25, 35, 50])
+    kind = draw.choice(["wrong_survey", "moved_tag", "moved_tag", "shared_surveys"])
+    settings = _small_mine(draw, count, duration_s) | {"dimension": draw.choice([2, 2, 3])} | WORLDS[kind]
+    source = (world := World(kind, seed, count, settings | {"rates.closures_per_min": 5})).source()
+    truth, checks = source.truth(), []
+    assert truth
+    surveys = {
+        (r, m.seq): m.landmark for r in range(count) for m in source.measurements(r) if isinstance(m, Survey)
+    }
+    tags = {*truth.second_places, *(surveys[name] for name in surveys.keys() & {*truth.false})}
+    for tag in sorted(tags | {draw.choice([*surveys.values()] or [*truth.landmarks])}):
+        for rank, off_m in enumerate(draw.choice([[0.0], [0.0], [1.0, 0.0], [0.0, 3.0]]), 1):
+            checks.append(CheckSurvey(draw.randrange(count), draw.uniform(0, duration_s), tag, rank, off_m))
+    episodes = schedule_for(seed, range(count), duration_s + OVERTIME_S)
+    return Case(replace(world, twists=Twists(checks=tuple(checks))), episodes)
+
+
 def _small_mine(draw: random.Random, robots: int, duration_s: float) -> Settings:
     return {
         "duration_s": duration_s,
@@ -143,5 +165,6 @@ AIMS: dict[str, Callable[[int], Case]] = {
     "glimpses": glimpses,
     "new-drives": new_drives,
     "clocks": clocks,
+    "check-surveys": check_surveys,
     "dead-odometry": dead_odometry,
 }

@@ -210,7 +210,7 @@ class Resolution:
                 for place in places:
                     self._set_aside(place)
                 continue
-            winner = max(sound, key=lambda place: place.support)
+            winner = max(sound, key=lambda place: (place.trusted, self._is_present(place), place.support))
             losers, reported = [place for place in places if place is not winner], not kept
             if not reported and winner.information and not winner.tracks.isdisjoint(self._discordant):
                 self.private.append(self.given.node_count + len(self.copies) + len(kept) - 1)
@@ -326,6 +326,20 @@ class Resolution:
     def _is_surveyed(self, place: Place) -> bool:
         ends = ints(place.held + place.singles)
         return bool((~self.by_piece[ends] & (self.growth.backbone.ends.anchor[ends] == 0)).any())
+
+    def _is_present(self, place: Place) -> bool:
+        """Whether a superseding survey is there, and sightings bear it out."""
+        ends, own = self.growth.backbone.ends, ints(place.held + place.singles)
+        surveys, lone = own[~self.by_piece[own] & (ends.anchor[own] == 0)], own[ends.anchor[own] > 0]
+        for survey in (end for end in surveys.tolist() if self.given.claims[self.claim[end]].rank):
+            if self.used[self.claim[survey]]:
+                return bool(place.information or len(lone) >= VOUCHING)
+            if not place.information:
+                gaps = ends.points(lone, self.values) - ends.value[survey, : len(place.point)]
+                reach_m = NEAR_SIGMAS / 2 * np.hypot(ends.sigma_m[lone], ends.sigma_m[survey])
+                if (np.linalg.norm(gaps, axis=1) < reach_m).sum() >= VOUCHING:
+                    return True
+        return False
 
     def _others_at(self, landmark: int, place: Place, reach_m: float) -> Ints:
         state, first = self.growth.state, self.given.pose_count

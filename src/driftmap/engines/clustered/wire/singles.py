@@ -65,6 +65,7 @@ class Single(NamedTuple):
     seen: int = 0  # A pose or a landmark.
     value: Floats = _NOTHING  # A pose is flat.
     root: Floats = _NOTHING
+    rank: int = 0  # Of a survey.
 
     @classmethod
     def of(cls, group: Group, m: Measurement) -> "Single":
@@ -86,7 +87,8 @@ class Single(NamedTuple):
         value: Floats = np.array(m.value, dtype=np.float64)
         if address[0] < Form.SIGHTING:
             value = rounding.flat_pose(group, group.normalised(value))
-        return cls(address[0], m.seq, *address[1:], value, noise_roots([m], len(value))[0])
+        rank = m.rank if isinstance(m, Survey) else None
+        return cls(address[0], m.seq, *address[1:], value, noise_roots([m], len(value))[0], rank or 0)
 
 
 def draft(group: Group, measurements: Sequence[Measurement], taken_s: float) -> Draft:
@@ -138,6 +140,8 @@ def write(singles: Sequence[Single], seq: int, pose: int) -> list[list[int]]:
             pose = single.seen if single.form == Form.STEP else single.pose
         if single.form in _NAMES_A_PEER:
             others.append(single.peer)
+        if single.rank:  # No id is negative.
+            others.append(-single.rank)
         if single.form == Form.STEP:
             poses.append(single.seen - single.pose - 1)
         elif single.form != Form.PRIOR:
@@ -173,18 +177,19 @@ def read(group: Group, columns: Sequence[Ints], seq: int, pose: int) -> list[Sin
             seen = pose = at + next(poses) + 1
         elif form != Form.PRIOR:
             seen = next(others)
+        rank, seen = (-seen, next(others)) if seen < 0 and form == Form.SURVEY else (0, seen)
         size = group.dof if form < Form.SIGHTING else group.dim
         if code & 1:
             counts = (exponents, size), (diagonals, size), (rests, size * (size - 1) // 2)
             noises[form] = _restored(tuple(tuple([next(c) for _ in range(count)]) for c, count in counts))
         root, steps = noises[form]
         value = steps * [next(values), *[next(turns) for _ in range(size - 1)]]
-        singles.append(Single(form, seq - 1, at, peer, seen, value, root))
+        singles.append(Single(form, seq - 1, at, peer, seen, value, root, rank))
     return singles
 
 
 def statement(group: Group, owner: int, single: Single, taken_s: float) -> Statement:
-    form, seq, pose, peer, seen, value, root = single
+    form, seq, pose, peer, seen, value, root, rank = single
     ranges = np.array([[seq, seq]])
     if form >= Form.START:
         return Statement(None, Cover(ranges, ranges[0, : int(form == Form.REJECTED)]))
@@ -200,9 +205,12 @@ def statement(group: Group, owner: int, single: Single, taken_s: float) -> State
     else:
         factor = Factor(anchor, (), no_poses, (seen,), value[None], root, target, polar=form < Form.POSITION)
     if form == Form.SURVEY:  # Named by content, so that every robot's copy of it is one claim.
-        digest = hashlib.blake2b(value.tobytes() + root.tobytes(), digest_size=7).digest()
+        content = value.tobytes() + root.tobytes() + rank.to_bytes(8 * bool(rank))
+        digest = hashlib.blake2b(content, digest_size=7).digest()
         name = MINE[0], int(Subject.SINGLE), seen, int.from_bytes(digest)
-    claim = Claim(name, _KINDS.get(Form(form), Kind.DOUBTFUL), factor, odometry=form == Form.ODOMETRY)
+    claim = Claim(
+        name, _KINDS.get(Form(form), Kind.DOUBTFUL), factor, odometry=form == Form.ODOMETRY, rank=rank
+    )
     return Statement(claim, Cover(ranges, ranges[0, :0], taken_s))
 
 
