@@ -38,6 +38,22 @@ A [later check](check-of-changed-judges.md) found three other causes than that r
 
 The audit can't know which steps an owner doubts, so the evidence lists them as `doubtful`. That list excuses nothing.
 
+## Small levels: still open
+
+A fault that just passes puts a gate's χ² on the other measurements. If their information is off by a share ε, a position then moves otherwise by up to ε √gate of its *own sigma*, however small the true move is.
+Over 17,407 levels in 66 schedules (the six that had failed, and 60 fresh ones), those under a sigma were off by 0.0001 sigma at the median, 0.009 at the 99th percentile and 0.2 at worst.
+With no slack, 15 are under the audit's and 118 are over 1.5 times it. With today's millimetre, 27 are over, all in the four known schedules.
+
+| the robot's figure | under the audit's | schedules over the upper limit | outcome |
+| --- | --- | --- | --- |
+| as it is | 15 | 4 | kept |
+| plus 0.005 sigma | 4 | 15 | many true levels are next to nothing |
+| plus 0.03 sigma | 3 | 39 | never to be under takes 0.07 |
+| at least 0.1, 0.25 or 0.5 sigma, and the audit's upper limit likewise | 0 | 2, 1, 1 | |
+| at least one sigma, likewise, with no slack | 0 | 0 | built, and turned down in review: it raises 42% of the levels, and eases both the promise and its judge |
+
+So adding a margin on the robot alone mends neither side. It would take sums whose information is the batch's to a part in a thousand, and an old disk that knew what it had lost.
+
 ## What it costs
 
 Nothing is computed until a planner asks. `python -m benchmarks.protection` has 7,500 tags and 900 anchors: a belief takes 115 ms, its first level 4.6 ms, and then 1, 24 and 200 tags take 2.2, 11 and 80 ms.

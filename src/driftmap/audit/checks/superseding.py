@@ -58,5 +58,7 @@ def _fits(
         if are_used:
             here, there = 0.0, float(shift @ (2 * residual + (one - predicted) @ shift))
         else:
-            here, there = (x @ np.linalg.solve(one + predicted, x) for x in (residual, residual + shift))
+            here, there = (
+                float(x @ np.linalg.solve(one + predicted, x)) for x in (residual, residual + shift)
+            )
         yield tag, here / max(solution.fit, 1.0), there / max(solution.fit, 1.0), surveys
