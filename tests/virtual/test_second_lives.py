@@ -2,10 +2,10 @@
 
 import pytest
 
-from driftmap.engines.clustered.sums import delivery
+from driftmap.engines.clustered.sums import delivery, keeping
 from tests.virtual.test_search import cases_in, require_no_violation
 
-CASES = {case.world.seed: case for case in cases_in("second_lives.json")}
+CASES = {case.world.seed: case for case in cases_in("found_cases.json", "second_lives.json")}
 
 
 def test_an_owner_with_a_short_log_takes_the_longer_term_as_its_neighbours_do():
@@ -41,3 +41,12 @@ def test_error_bars_are_not_inflated_by_a_step_that_is_true():
 
 def test_poses_are_right_where_closures_that_are_terms_lie_among_promoted_ones():
     require_no_violation(CASES[2254])
+
+
+def test_a_survey_that_only_the_unused_telling_lists_stays_in_the_evidence():
+    require_no_violation(CASES[9202176])
+
+
+def test_with_no_copy_of_any_term_a_short_log_still_gives_honest_poses_and_settles(monkeypatch):
+    monkeypatch.setattr(keeping.KeptTerms, "between", lambda *_: ())
+    require_no_violation(CASES[50121])

@@ -17,7 +17,7 @@ from driftmap.audit.streamed.condense import own_problem
 from driftmap.audit.tables import TO_PEERS
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
-from driftmap.model.measurements import Odometry
+from driftmap.model.measurements import Odometry, dimension_of
 from driftmap.model.ranges import merged, without
 from driftmap.model.source import Truth
 from driftmap.robot.admission import MAX_ID
@@ -82,6 +82,14 @@ class ForgivingAuditor(Auditor):
 def is_behind(fleet: VirtualFleet, snapshot: Snapshot) -> bool:
     """Whether the evidence has measurements of the robot's own that its disk has lost."""
     return lasts_of(snapshot.evidence).get(snapshot.robot, -1) > fleet.acknowledged[snapshot.robot]
+
+
+def has_no_dimension(fleet: VirtualFleet, snapshot: Snapshot) -> bool:
+    """Whether it has only a `start`, which is the same in the plane and in space, and its status says so."""
+    robot = snapshot.robot
+    log = islice(fleet.source.measurements(robot), fleet.acknowledged[robot] + 1)
+    is_alone = snapshot.evidence.included.keys() <= {robot}
+    return is_alone and not any(map(dimension_of, log)) and fleet.status(robot).dimension is None
 
 
 def is_misled(fleet: VirtualFleet, truth: Truth, snapshot: Snapshot) -> bool:

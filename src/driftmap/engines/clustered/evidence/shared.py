@@ -93,6 +93,16 @@ class Shared:
         self._known: dict[int, OneRobots] = {}
         self._chosen: tuple[object, list[Account]] = None, []
 
+    @property
+    def is_log_short(self) -> bool:
+        """Whether anything that is held has more of the robot's own than its log, in use or not."""
+        raw = self._raw.ranges(self._robot)[-1:, 1].max(initial=-1)
+        return bool(max(self._last_told, raw) > self._holdings.logged)
+
+    @property
+    def _last_told(self) -> int:
+        return max(self._holdings.last_own, self._delivery.last_pending, self._relics.last_own)
+
     def summed(self, robot: int) -> Ints:
         return self._of(robot).summed
 
@@ -156,7 +166,7 @@ class Shared:
     def _own_choice(self) -> list[Account]:
         """The robot's own terms that a belief takes beside the sums, if its log is short."""
         robot, holdings, raw = self._robot, self._holdings, self._raw
-        if max(holdings.last_own, self._delivery.last_pending, self._relics.last_own) <= holdings.logged:
+        if self._last_told <= holdings.logged:
             return []
         if self._chosen[0] != (
             held := (holdings.version, raw.version, self._relics.version, holdings.logged)
