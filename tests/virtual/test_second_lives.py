@@ -49,4 +49,5 @@ def test_a_survey_that_only_the_unused_telling_lists_stays_in_the_evidence():
 
 def test_with_no_copy_of_any_term_a_short_log_still_gives_honest_poses_and_settles(monkeypatch):
     monkeypatch.setattr(keeping.KeptTerms, "between", lambda *_: ())
+    monkeypatch.setattr(keeping.KeptTerms, "_adopt_orphans", lambda *_: None)
     require_no_violation(CASES[50121])

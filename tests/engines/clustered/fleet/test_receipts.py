@@ -157,3 +157,12 @@ def test_a_sum_with_receipts_still_grows(restarts):
     table.rest().assert_right(within_m=0.01, within_rad=0.001)
     assert table.included(1)[0] == [[0, len(table.logs[0]) - 1]]
     assert lifting & {new.sum for new in table.increments} and len(receipts(table)) == flooded
+
+
+def test_whoever_has_the_newest_copies_of_an_owner_that_has_gone_hands_them_on():
+    def never_arrives(letter):
+        return letter.channel == kept.CHANNEL and (letter.sender, letter.recipient) == (OWNER, 1)
+
+    table, had = twice_summed(first_life_s=30.0, loses=never_arrives)
+    last = had[0].evidence.included[OWNER][-1, 1]
+    assert [*table.engine(1)._mapper._kept.between(OWNER, last, last)]
