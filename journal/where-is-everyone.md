@@ -16,8 +16,9 @@ reach gave 504. Poses had no times. The aims were 5 ms at p99 on 7,500 tags, and
 
 Carrying works only when somebody asks, so a fleet that nobody asks pays for one pose after each solve. An ask also starts a solve in the background, in a
 tenth of the time. Odometry's own noise does not cover a biased wheel or gyro over seconds, so both are carried as unknowns of 1% and 0.1°/s. After 5 to 10 s that
-made the widest axis 5 to 10 times the full answer's, and the narrowest 1.06 to 1.23 times. What it can't cover is a slip since the last solve, so
-the answer says how long that has been.
+made the widest axis 5 to 10 times the full answer's, and the narrowest 1.06 to 1.23 times. I had meant to leave a slip since the last solve uncovered, and
+only to say how long that has been. The fault search found such a pose within 260 schedules, at 0.65 of the batch's sigma. So each new sighting is now compared with the
+first of its tag in the stretch, by odometry, and a gross gap widens the pose. A misread tag does that too, until the next solve.
 
 ## Peers' poses
 

@@ -1,6 +1,7 @@
 """The newest pose without a solve: the last one that was solved for, carried on by odometry.
 
-That is an estimate from a part of what the robot holds, with its own covariance, so no batch is wider.
+That is an estimate from a part of what the robot holds, with its own covariance, so no batch is wider. The
+sightings don't move it. They only show whether the steps may be false, and then it is widened to cover that.
 """
 
 from collections import deque
@@ -10,18 +11,22 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.chain.chain import noise_roots
+from driftmap.engines.clustered.chain.chain import Chain, noise_roots
+from driftmap.engines.clustered.chain.motion import reckon
+from driftmap.gaussian.gate import gate
 from driftmap.gaussian.widening import pose_turns, widened
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Provenance, local_frame_name
-from driftmap.model.measurements import Measurement, Noisy, Odometry, PosePrior
+from driftmap.model.measurements import Measurement, Noisy, Odometry, PosePrior, Sighting
 from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 from driftmap.robot.admission import Admitted
 from driftmap.robot.log import Log
 
-# No sighting checks these steps, so they may have a wheel's and a gyro's usual errors beside their noise.
+# No sighting corrects these steps, so they may have a wheel's and a gyro's usual errors beside their noise.
 WHEEL_SCALE, GYRO_RAD_PER_S = 0.01, np.radians(0.1)
+_GROSS = gate(1) / 2  # Of a squared gap over its variances' sum, which is about twice that along it.
+_OVERLAP = 64  # Earlier measurements that new sightings are compared with.
 _RECENT = 256  # Measurements that are kept at hand, which is a few seconds' worth.
 
 
@@ -38,6 +43,32 @@ class Fix(NamedTuple):
 def _covariances(measurements: Sequence[Noisy], size: int) -> Floats:
     spreads = np.linalg.inv(noise_roots(measurements, size))
     return spreads @ spreads.mT
+
+
+def _misclosure(group: Group, measurements: Sequence[Measurement], first_new: int) -> Floats:
+    """Variances for the last pose, which cover any tag that those steps put in two places."""
+    steps: list[Odometry] = []
+    for m in reversed(measurements):
+        if isinstance(m, Odometry) and m.from_ < m.to and (not steps or m.to == steps[-1].from_):
+            steps.append(m)
+    poses = {pose for m in steps for pose in (m.from_, m.to)}
+    seen = [m for m in measurements if isinstance(m, Sighting) and m.pose in poses]
+    if not seen or seen[-1].seq < first_new:
+        return np.zeros(group.dof)
+    chain = Chain.build(group, steps[-1].from_, steps[::-1], seen)
+    path = reckon(chain.steps.values)
+    points, variances = chain.sighted(path, np.arange(len(seen)))
+    firsts = np.unique(chain.tracks, return_index=True)[1][chain.tracks]
+    squares = ((points - points[firsts]) ** 2).sum(axis=1)
+    is_gross = (squares > _GROSS * (variances + variances[firsts])) & (chain.sightings.seqs >= first_new)
+    if not is_gross.any():
+        return np.zeros(group.dof)
+    gaps_m, there = squares[is_gross] ** 0.5, path[chain.seen_from[is_gross], : group.dim]
+    turns = gaps_m / np.maximum(np.linalg.norm(points[is_gross] - there, axis=1), gaps_m / np.pi)
+    moves_m = gaps_m + turns * np.linalg.norm(path[-1, : group.dim] - there, axis=1)
+    by_tag = np.zeros(len(chain.landmarks))
+    np.maximum.at(by_tag, chain.tracks[is_gross], moves_m)
+    return np.repeat([by_tag.sum(), turns.max()], [group.dim, group.dof - group.dim]) ** 2
 
 
 class _Track:
@@ -105,7 +136,13 @@ class Reckoner:
         if self._track is None and fix:
             self._track = self._from_fix(GROUPS[dim], fix)
         provenance = fix.provenance if fix else Provenance()
-        self._follow(GROUPS[dim], self._measurements(self._seq + 1, seq), provenance.noise_scale)
+        if seq > self._seq:
+            read = self._measurements(max(self._seq + 1 - _OVERLAP, 0), seq)
+            self._follow(GROUPS[dim], read[self._seq - seq :], provenance.noise_scale)
+            if self._track and self._track.spread.any():
+                self._track.spread = self._track.spread + np.diag(
+                    _misclosure(GROUPS[dim], read, self._seq + 1)
+                )
         self._seq, track = seq, self._track
         if fix and track and track.pose == fix.pose and [track.frame] == fix.estimate.frames:
             return Reckoned(fix.estimate, provenance, 0.0)

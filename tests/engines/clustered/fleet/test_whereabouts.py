@@ -128,3 +128,18 @@ def test_with_biased_sensors_the_ellipses_of_the_newest_pose_hold_the_truth():
 def test_a_time_crosses_the_radio_unchanged(t):
     state = State({}, shift_s=min(max(int(t), 0), 2**62), where=Whereabouts(2**63 - 1, t, 2**35))
     assert State.from_bytes(state.to_bytes(), with_where=True) == state
+
+
+@pytest.mark.parametrize(
+    "false", [{30: [1.0, 0, 0]}, {30: [0.05, 0, 0.5]}, dict.fromkeys(range(20, 60), (0.0,) * 3)]
+)
+@pytest.mark.parametrize("asked_s", [[2.5], [0.5, 1, 1.5, 2, 2.5]])
+def test_the_newest_pose_covers_false_steps_that_no_solve_has_seen_yet(false, asked_s):
+    log = [
+        replace(m, value=[*false.get(m.to, m.value)]) if isinstance(m, Odometry) else m for m in drive(2, 99)
+    ]
+    table = Table({0: renumbered([replace(PRIOR, value=[0.0] * 3), *log])})
+    for at_s in asked_s:
+        table.run_until(at_s)
+        miss = np.subtract((pose := table.pose(0)).mean, [at_s, 0, 0])
+        assert pose.reckoned_s and miss @ np.linalg.solve(pose.covariance, miss) < 16
