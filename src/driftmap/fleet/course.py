@@ -108,6 +108,8 @@ class Course:
             await stack.enter_async_context(background(*upkeep))
             await self._start()
             self._progress.say(f"the live page is at {machine.page_url}")
+            for room in (member for member in self._crew.members.values() if member.role == "control_room"):
+                self._progress.say(f"the control room's own page is at {room.url}/")
             chores = machine.keep_fleet_file(), machine.follow_roster(), machine.airwaves.count_bytes()
             await stack.enter_async_context(background(self._play(), self._follow(), *chores))
             yield session

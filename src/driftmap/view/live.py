@@ -14,20 +14,18 @@ from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, Outcome
 from driftmap.model.errors import InputError
 from driftmap.model.source import stations_of
+from driftmap.pages.page import HEADERS, asset, page
 from driftmap.robot.api.guard import guard
 from driftmap.view.beliefs import Follower, Trails
 from driftmap.view.caller import Caller
 from driftmap.view.drawing import Drawer
 from driftmap.view.overview import Overview
-from driftmap.view.page import asset, page
 from driftmap.view.sightings import Sightings
 from driftmap.view.subject import Subject
 
 HOST = "127.0.0.1"
 FOLLOWED = 8  # How many robots' maps are kept, for as many browsers.
 _ROBOT, _EDITION = r"{robot:[0-9]{1,19}}", r"{edition:[0-9]{1,15}}"
-# Another site may not frame the page either, to lure a click onto one of its buttons.
-_HEADERS = {"Cache-Control": "no-store", "Content-Security-Policy": "frame-ancestors 'none'"}
 
 
 class LivePage:
@@ -97,7 +95,7 @@ class LivePage:
 
     async def _page(self, request: web.Request) -> web.Response:
         self._follow_additions()
-        return web.Response(text=self._html, content_type="text/html", headers=_HEADERS)
+        return web.Response(text=self._html, content_type="text/html", headers=HEADERS)
 
     async def _fleet(self, request: web.Request) -> web.Response:
         self._follow_additions()
@@ -136,4 +134,4 @@ class _Request(msgspec.Struct):
 
 def _json(value: object, status: int = 200) -> web.Response:
     body = msgspec.json.encode(value)
-    return web.Response(body=body, status=status, content_type="application/json", headers=_HEADERS)
+    return web.Response(body=body, status=status, content_type="application/json", headers=HEADERS)

@@ -12,7 +12,7 @@ from driftmap.audit.promises import TITLES
 from driftmap.audit.report import Report
 from driftmap.fleet.folder import RunFolder
 from driftmap.model.source import Source
-from driftmap.view.page import page
+from driftmap.pages.page import page
 from driftmap.view.plot import COLOURS, Axis, Curve, Plot, calibration_plot, svg
 from driftmap.view.report_map import map_section, robots_named
 

@@ -13,6 +13,7 @@ from driftmap.robot.api.calls import Calls, json_response
 from driftmap.robot.api.connections import Connections
 from driftmap.robot.api.guard import Guard, error_response
 from driftmap.robot.api.openapi import OPENAPI_PATH, openapi_json
+from driftmap.robot.api.page import asks_for_page, page_response
 from driftmap.robot.api.parameters import parse
 from driftmap.robot.api.routes import ROUTES
 from driftmap.robot.errors import DamagedLogError, Refusal
@@ -36,7 +37,10 @@ class Gate:
         self._owed = owed
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
-        if objection := self._guard.objection(request.headers):
+        objection = self._guard.objection(request.headers)
+        if asks_for_page(request) and (not objection or objection[0] == 401):
+            return page_response(401 if objection else 200)
+        if objection:
             return error_response(*objection)
         with self._connections.attending(request):
             return await self._answer(request)

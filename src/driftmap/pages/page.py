@@ -8,6 +8,8 @@ from importlib.resources import files
 
 import msgspec
 
+# Another site may not frame a page, to lure a click onto one of its buttons.
+HEADERS = {"Cache-Control": "no-store", "Content-Security-Policy": "frame-ancestors 'none'"}
 _MAP_SCRIPTS = (
     "base.js",
     "marks.js",
@@ -21,7 +23,7 @@ _MAP_SCRIPTS = (
 
 
 def asset(name: str) -> str:
-    return (files("driftmap.view") / "assets" / name).read_text(encoding="utf-8")
+    return (files("driftmap.pages") / "assets" / name).read_text(encoding="utf-8")
 
 
 def page(title: str, body: str, scripts: Sequence[str], data: object) -> str:

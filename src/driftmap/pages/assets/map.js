@@ -110,7 +110,7 @@ class MapView {
       view: [...(spatial ? [["tilted", "Tilted"]] : []), ["above", "From above"]],
       colour: this.colourings(spatial, largest >= 0),
       ellipses: true,
-      paths: true,
+      paths: !scene.paths.length || scene.paths.some((path) => path.marks.count !== 1),
       robots: scene.robots.length > 0,
       links: scene.ages !== null,
       truth: ground.landmarks.length > 0 || all.some((marks) => marks.errors.length > 0),

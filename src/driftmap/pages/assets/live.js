@@ -277,10 +277,6 @@ function ask(path, options = {}) {
     .catch(() => null);
 }
 
-function badge(target, text, kind) {
-  Object.assign(target, { textContent: text, className: `badge ${kind}` });
-}
-
 function clockText(seconds) {
   const [hours, minutes, rest] = [seconds / 3600, (seconds / 60) % 60, seconds % 60].map(Math.floor);
   const padded = (value) => `${value}`.padStart(2, "0");

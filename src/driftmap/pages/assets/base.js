@@ -13,8 +13,14 @@ function element(tag, properties = {}, ...children) {
   return made;
 }
 
-function unpacked(base64, Kind) {
-  const text = atob(base64);
+function badge(target, text, kind) {
+  Object.assign(target, { textContent: text, className: `badge ${kind}` });
+}
+
+/** From base64, or from a list of numbers. */
+function unpacked(packed, Kind) {
+  if (Array.isArray(packed)) return Kind.from(packed);
+  const text = atob(packed);
   const bytes = new Uint8Array(text.length);
   for (let i = 0; i < text.length; i++) bytes[i] = text.charCodeAt(i);
   return new Kind(bytes.buffer);

@@ -114,12 +114,12 @@ class Painter {
   }
 
   /** With landmarks on the map, paths keep their owners' colours; with none, they take the colouring. */
-  path({ robot, marks, place }, own, hasLandmarks, scene) {
+  path({ robot, marks, place, colour }, own, hasLandmarks, scene) {
     const pixels = this.camera.project(marks.positions);
     const here = new Uint8Array(marks.count);
     for (const i of this.visible(marks, pixels, Infinity)) here[i] = marks.joined[i];
     const shades = hasLandmarks ? null : this.colouring?.shades(marks);
-    const ownColour = own && hasLandmarks ? INK.own : robotColour(place);
+    const ownColour = own && hasLandmarks ? INK.own : (colour ?? robotColour(place));
     const colourOf = (shade) => (shades ? this.colouring.colours[shade] : ownColour);
     for (const shade of new Set(shades ?? [0])) {
       const shape = this.trace(new Path2D(), pixels, (i) => here[i] && (!shades || shades[i] === shade), 2);
@@ -127,10 +127,10 @@ class Painter {
     }
     const shown = this.visible(marks, pixels, 40);
     this.targets.push({ marks, pixels, shown, robot, noun: `robot ${robot}, pose` });
-    if (hasLandmarks && !own) return;
+    if (hasLandmarks && !own && marks.count > 1) return;
     const spaced = this.spacedOut(marks, pixels, shown);
     const most = own ? MOST_ELLIPSES / 4 : MOST_ELLIPSES / scene.paths.length;
-    this.ellipses(marks, pixels, spaced, (i) => colourOf(shades?.[i]), most, 0.45);
+    this.ellipses(marks, pixels, spaced, (i) => colourOf(shades?.[i]), most, marks.count > 1 ? 0.45 : 1);
     if (this.choices.truth) this.truths(marks, pixels, spaced);
   }
 
