@@ -5,6 +5,8 @@ import pytest
 from driftmap.formats import open_source
 from driftmap.robot.errors import Refusal
 from driftmap.virtual import VirtualFleet, simulate
+from driftmap.virtual.aims import stations
+from tests.virtual.test_search import require_no_violation
 
 ROOM, RELAY = 10_000, 10_002
 APART = {"mine.layout": "straight", "mine.length_m": 1200, "duration_s": 25, "radio.flapping": 0}
@@ -37,3 +39,8 @@ def test_the_promises_hold_on_every_radio_though_one_loses_its_disk(backbone_kbp
     run = simulate(open_source("demo", robots=2, overrides=settings))
     assert run.report.held and run.report.checked, run
     assert "2 robots and 6 fixed radios" in str(run) and "2 of 2 vehicles" in str(run)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_quick_schedule_with_stations_and_joins_breaks_a_promise(seed):
+    require_no_violation(stations(seed))

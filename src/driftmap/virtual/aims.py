@@ -8,8 +8,8 @@ from typing import Literal
 from driftmap.model.measurements import Survey
 from driftmap.virtual.schedule import Episode, schedule_for
 from driftmap.virtual.trial import OVERTIME_S, Case, case_for
-from driftmap.virtual.twists import CheckSurvey, DeadOdometry, NewDrive, Twists
-from driftmap.virtual.worlds import WORLDS, Settings, World
+from driftmap.virtual.twists import CheckSurvey, DeadOdometry, NewDrive, Park, Twists
+from driftmap.virtual.worlds import WORLDS, Settings, World, world_for
 
 _DISKS: tuple[Literal["empty", "stopped", "running"], ...] = "empty", "empty", "stopped", "running"
 
@@ -142,6 +142,23 @@ def check_surveys(seed: int) -> Case:
     return Case(replace(world, twists=Twists(checks=tuple(checks))), episodes)
 
 
+def stations(seed: int) -> Case:
+    """Any kind of mine, with fixed radios that faults strike too, and vehicles that join in mid-shift."""
+    draw, world = random.Random(f"stations {seed}"), world_for(seed)
+    spacing_m = float(str(world.settings["mine.length_m"])) / draw.choice([1, 4, 6])
+    settings: Settings = {
+        "stations.spacing_m": spacing_m,
+        "stations.backbone_kbps": draw.choice([0, 100, 10_000]),
+        "radio.range_m": spacing_m * draw.choice([0.6, 1.05, 1.05]),
+        "rates.loading_s": draw.choice([0, 0, 5]),
+    }
+    late = draw.sample(range(world.robots), draw.choice([0, 1, 1, world.robots // 2]))
+    parks = [Park(robot, -1.0, draw.uniform(0.3, 1.2) * world.source().duration_s) for robot in late]
+    source = (world := replace(world, settings=world.settings | settings, twists=Twists((*parks,)))).source()
+    episodes = [Episode("kill", (x.robot, source.robots[-1]), 0.0, x.for_s, 0) for x in parks]
+    return Case(world, episodes + schedule_for(seed, source.robots, source.duration_s + OVERTIME_S))
+
+
 def _small_mine(draw: random.Random, robots: int, duration_s: float) -> Settings:
     return {
         "duration_s": duration_s,
@@ -165,6 +182,7 @@ AIMS: dict[str, Callable[[int], Case]] = {
     "glimpses": glimpses,
     "new-drives": new_drives,
     "clocks": clocks,
+    "stations": stations,
     "check-surveys": check_surveys,
     "dead-odometry": dead_odometry,
 }

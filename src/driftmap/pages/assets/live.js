@@ -173,7 +173,8 @@ class Live {
     const { robot, place, belief, landmarks, acting, outcome } = this.picked;
     const standing = this.lost ? null : this.fleet?.standings[place];
     const answering = standing && belief?.answering && !STOPPED.includes(standing.state);
-    byId("title").textContent = `${["Robot", "Control room"][DATA.stations.indexOf(robot) + 1] ?? "Relay"} ${robot}`;
+    byId("title").textContent =
+      `${["Robot", "Control room"][DATA.stations.indexOf(robot) + 1] ?? "Relay"} ${robot}`;
     badge(
       byId("state"),
       standing ? this.wordsOf(standing) : "",

@@ -1,11 +1,18 @@
-// One robot's own page. It makes only the calls that any client may, to that robot alone, and none while hidden.
+// One robot's own page. It asks that robot alone, as any client may, and not at all while it is hidden.
 
 const POLL_MS = 1000;
 const BUSY_SHARE = 0.2; // An answer may cost a solve, so the robot is left alone for the rest of the time.
 const LONGEST_REST_MS = 15000;
 const STALE_S = 30; // A vehicle in reach sends word about every 15 s.
 const CHI_SQUARE_95 = { 2: 5.991465, 3: 7.814728 };
-const UPPER = [[0, 0], [0, 1], [0, 2], [1, 1], [1, 2], [2, 2]];
+const UPPER = [
+  [0, 0],
+  [0, 1],
+  [0, 2],
+  [1, 1],
+  [1, 2],
+  [2, 2],
+];
 
 class Room {
   status = null;
@@ -82,13 +89,21 @@ class Room {
     if (!status) return;
     byId("name").textContent = `Robot ${status.robot}`;
     byId("refused").replaceChildren(
-      ...status.refused.map(({ robot, address, why }) => element("li", {}, `Refused: robot ${robot} at ${address}; ${why}`)),
+      ...status.refused.map(({ robot, address, why }) =>
+        element("li", {}, `Refused: robot ${robot} at ${address}; ${why}`),
+      ),
     );
     const peers = new Set(status.peers.map(String));
     const vehicles = this.vehicles.map((vehicle) => {
       const age_s = (Date.now() - vehicle.taken) / 1000;
       const isOwn = vehicle.id === `${status.robot}`;
-      const radio = trouble ? "unknown" : isOwn ? "this one" : peers.has(vehicle.id) ? "in reach" : "out of reach";
+      const radio = trouble
+        ? "unknown"
+        : isOwn
+          ? "this one"
+          : peers.has(vehicle.id)
+            ? "in reach"
+            : "out of reach";
       const alone = radio === "out of reach";
       return { ...vehicle, age_s, radio, alone, state: alone || age_s > STALE_S ? "behind" : "settled" };
     });
@@ -97,7 +112,9 @@ class Room {
       this.landmarks && counted(this.landmarks.count, "landmark"),
       counted(vehicles.length, "vehicle"),
       away && `${away} out of reach`,
-    ].filter(Boolean).join(" · ");
+    ]
+      .filter(Boolean)
+      .join(" · ");
     this.list(vehicles);
     this.draw(vehicles);
   }
@@ -106,7 +123,11 @@ class Room {
     const body = byId("vehicles").tBodies[0];
     const listed = vehicles.map(({ id }) => id).join();
     const row = ({ id }) => {
-      const button = element("button", { ariaLabel: `robot ${id}`, onclick: () => this.map.find(`robot ${id}`) }, id);
+      const button = element(
+        "button",
+        { ariaLabel: `robot ${id}`, onclick: () => this.map.find(`robot ${id}`) },
+        id,
+      );
       return element("tr", {}, element("td", {}, button), element("td"), element("td"), element("td"));
     };
     // Buttons that were replaced every second would lose clicks, and the keyboard's focus.
@@ -115,7 +136,9 @@ class Room {
     vehicles.forEach(({ marks, age_s, radio, state }, n) => {
       const within = marks.frame(0).name === MINE ? errorText(marks.radii[0]) : "not tied to the mine";
       body.rows[n].className = state;
-      [durationText(age_s), within, radio].forEach((text, k) => (body.rows[n].cells[k + 1].textContent = text));
+      [durationText(age_s), within, radio].forEach(
+        (text, k) => (body.rows[n].cells[k + 1].textContent = text),
+      );
     });
   }
 
@@ -124,7 +147,12 @@ class Room {
     const colourOf = (state) => style.getPropertyValue(`--${state}`);
     this.map.show({
       landmarks: this.landmarks,
-      paths: vehicles.map(({ id, marks, state }, place) => ({ robot: id, place, marks, colour: colourOf(state) })),
+      paths: vehicles.map(({ id, marks, state }, place) => ({
+        robot: id,
+        place,
+        marks,
+        colour: colourOf(state),
+      })),
       robots: vehicles.map(({ id, marks, age_s, radio, alone, state }) => ({
         id,
         alone,
@@ -141,8 +169,11 @@ class Room {
 
 /** Ids over 2⁵³ stay text. An error's `cause` is the HTTP status, if there was one. */
 async function call(name, patienceMs = 120000) {
-  const headers = sessionStorage.token ? { Authorization: `Bearer ${encodeURIComponent(sessionStorage.token)}` } : {};
-  const whole = (_, value, { source } = {}) => (value > Number.MAX_SAFE_INTEGER && /^\d+$/.test(source) ? source : value);
+  const headers = sessionStorage.token
+    ? { Authorization: `Bearer ${encodeURIComponent(sessionStorage.token)}` }
+    : {};
+  const whole = (_, value, { source } = {}) =>
+    value > Number.MAX_SAFE_INTEGER && /^\d+$/.test(source) ? source : value;
   let answer, body;
   try {
     answer = await fetch(`v1/${name}`, { headers, signal: AbortSignal.timeout(patienceMs) });
@@ -164,7 +195,8 @@ function marksOf(items) {
   const isPose = items.length > 0 && "t" in items[0];
   const dimension = items[0]?.mean.length === (isPose ? 7 : 3) ? 3 : 2;
   const names = [...new Set(items.map(({ frame }) => frame))];
-  const shape = ({ covariance }) => UPPER.map(([i, k]) => (k < dimension ? CHI_SQUARE_95[dimension] * covariance[i][k] : 0));
+  const shape = ({ covariance }) =>
+    UPPER.map(([i, k]) => (k < dimension ? CHI_SQUARE_95[dimension] * covariance[i][k] : 0));
   return new Marks({
     ids: items.map(({ id }) => `${id}`),
     dimension,
