@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import Literal
 
 from driftmap.model.measurements import Survey
@@ -75,17 +76,20 @@ def dead_odometry(seed: int) -> Case:
     return Case(World("tagged", seed, count, settings, Twists(dead=(dead,))), episodes[: draw.randrange(2)])
 
 
-def new_drives(seed: int) -> Case:
-    """Robot 0 gets a new disk or a backup, and a new drive: in range, alone, or among strangers."""
+def new_drives(seed: int, is_failing: bool = False) -> Case:
+    """Robot 0 gets a new disk or a backup, and a new drive: in range, alone, or among strangers.
+
+    One that `is_failing` may have any drive on any disk, and loses its archive or its power on the way.
+    """
     draw = random.Random(f"new drives {seed}")
     count, duration_s = draw.choice([3, 4, 5]), draw.choice([45, 60])
     settings = _small_mine(draw, count + 1, duration_s) | {"tags.untagged": draw.choice([0.0, 0.0, 0.5, 1.0])}
     robots, at_s = tuple(range(count)), draw.uniform(0.35, 0.5) * duration_s
     backup_s, longest_s = draw.uniform(0.3, 0.75) * at_s, duration_s - at_s
     disk = draw.choice(_DISKS)
-    # No mark lies within a shorter drive after the image of a running disk: see the known issues.
-    for_s = longest_s if disk == "running" else draw.choice([0.3, draw.uniform(2, longest_s), longest_s])
-    met_s = duration_s + 1 if disk == "running" else draw.uniform(at_s + 3, duration_s + 2)
+    is_long = disk == "running" and not is_failing
+    for_s = longest_s if is_long else draw.choice([0.3, draw.uniform(2, longest_s), longest_s])
+    met_s = duration_s + 1 if is_long else draw.uniform(at_s + 3, duration_s + 2)
     drive = NewDrive(disk, backup_s, at_s, for_s, draw.uniform(met_s - 2, duration_s + OVERTIME_S - 3))
     episodes, company = [], draw.choice(["in range", "alone", "strangers", "strangers"])
     if company == "alone":
@@ -94,13 +98,16 @@ def new_drives(seed: int) -> Case:
         since_s = 0.0 if disk == "empty" else backup_s - 1
         episodes.append(Episode("isolate", (1, 0, *robots[2:]), since_s, at_s - 0.1, 0))
         episodes.append(Episode("partition", robots, at_s - 0.1, met_s, 1))
-        if draw.random() < 0.4 and disk != "running":
+        if draw.random() < 0.4 and not is_long:
             episodes.append(Episode("kill", robots, met_s - 1, met_s + 3, 0))
     for kind in draw.sample(["kill", "power_loss", "pause", "clock_jump", "lost_notes"], draw.randint(0, 2)):
         start_s, shuffled = draw.uniform(at_s + 1, duration_s), tuple(draw.sample(robots, count))
         episodes.append(
             Episode(kind, shuffled, start_s, start_s + draw.uniform(0.1, 4), draw.randrange(2**16))
         )
+    for kind in draw.choices(["lost_archive", "power_loss"], k=draw.randint(1, 2)) if is_failing else ():
+        start_s = at_s + 0.5 + (duration_s - at_s) * draw.random() ** 3
+        episodes.append(Episode(kind, robots, start_s, start_s + draw.uniform(0.1, 2), 0))
     world = World("tagged", seed, count + 1, settings, Twists(new_drive=drive))
     return Case(world, sorted(episodes, key=lambda episode: episode.start_s))
 
@@ -181,6 +188,7 @@ AIMS: dict[str, Callable[[int], Case]] = {
     "second-lives": second_lives,
     "glimpses": glimpses,
     "new-drives": new_drives,
+    "failing-drives": partial(new_drives, is_failing=True),
     "clocks": clocks,
     "stations": stations,
     "check-surveys": check_surveys,
