@@ -32,6 +32,14 @@ def restarted(folder):
         return InlineRobot(0, 2, disk, ToyEngine).engine
 
 
+def test_the_log_names_the_lives_that_added_to_it(crashed):
+    restarted(crashed)
+    with closing(SqliteDisk(crashed, 0)) as disk:
+        InlineRobot(0, 3, disk, ToyEngine).post(body(*drive(102)[100:]), 7.0)
+    (crashed / "archive.sqlite").unlink()
+    assert restarted(crashed).setup.writers == [(0, 1, 0.0), (100, 3, 7.0)]
+
+
 def test_the_log_and_the_notes_come_back(crashed):
     assert [measurement.seq for measurement in read_log(crashed, 40)] == list(range(40, 100))
     engine = restarted(crashed)

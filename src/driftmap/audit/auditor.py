@@ -14,7 +14,7 @@ from driftmap.audit.batch import better_of, solve_logs
 from driftmap.audit.checks.compare import Finding, TrueValues, compare
 from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.sameness import same_belief
-from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of
+from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of, redirected
 from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
 from driftmap.audit.solving.normal import UnsolvableError
 from driftmap.audit.solving.problem import pooled, pose_named, used_of
@@ -208,7 +208,7 @@ class Auditor:
         false = self._false or {}
         if not isinstance(solution, StreamedSolution):
             return suspects_in(self.whole_logs(evidence), (*OUTLINED, *BULK), evidence, false)
-        outlined = suspects_in(self.logs(lasts_of(evidence)).values(), OUTLINED, evidence, false)
+        outlined = suspects_in(self._logs_of(evidence).values(), OUTLINED, evidence, false)
         return Suspects.joined([outlined, solution.suspects])
 
     def anchors(self, evidence: Evidence) -> dict[Kind, Table]:
@@ -281,10 +281,14 @@ class Auditor:
 
     def whole_logs(self, evidence: Evidence) -> list[Log]:
         lasts = lasts_of(evidence)
-        return [
+        logs = (
             read_log(robot, self._read(robot), lasts[robot] + 1) if robot in self._outlined else log
             for robot, log in self.logs(lasts).items()
-        ]
+        )
+        return [redirected(log, evidence) for log in logs]
+
+    def _logs_of(self, evidence: Evidence) -> dict[int, Log]:
+        return {robot: redirected(log, evidence) for robot, log in self.logs(lasts_of(evidence)).items()}
 
     def _plain(self, evidence: Evidence, hints: Sequence[Snapshot], best: Solution | None) -> Solution | None:
         try:
@@ -299,9 +303,7 @@ class Auditor:
         held = zip(priors.robot.tolist(), priors.target.tolist(), strict=True) if priors else ()
         wanted = _wanted(hints, [*self._extra_poses, *islice(held, _KEPT_PRIORS)])
         try:
-            return _Solved(
-                streamer.solve(self.logs(lasts_of(hints[-1].evidence)), hints, wanted), wanted=wanted
-            )
+            return _Solved(streamer.solve(self._logs_of(hints[-1].evidence), hints, wanted), wanted=wanted)
         except UnsolvableError:
             return _Solved(None, wanted=wanted)
 

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import replace
 from typing import TypeVar
 
 import numpy as np
@@ -49,6 +50,17 @@ def tracks_of(evidence: Evidence, robot: int, seqs: Ints, tags: Ints) -> Ints:
     return landmarks
 
 
+def redirected(log: Log, evidence: Evidence) -> Log:
+    """With the new ids that the evidence gives its peers."""
+    if not (peers := dict(evidence.redirected[evidence.redirected[:, 0] == log.robot, 1:].tolist())):
+        return log
+    tables = dict(log.tables)
+    for kind in tables.keys() & TO_PEERS:
+        ids = map(peers.get, tables[kind].seq.tolist(), tables[kind].peer.tolist())
+        tables[kind] = replace(tables[kind], peer=np.fromiter(ids, np.int64))
+    return replace(log, tables=tables)
+
+
 def own_part(evidence: Evidence, robot: int) -> Evidence:
     rejected = evidence.rejected[evidence.rejected[:, 0] == robot]
     anonymous = evidence.anonymous[evidence.anonymous[:, 0] == robot]
@@ -63,14 +75,13 @@ def rows_of(evidence: Evidence) -> Ints:
     return np.column_stack([robots, np.concatenate([_NO_RANGES, *evidence.included.values()])])
 
 
-def evidence_from(rows: Ints, rejected: Ints, anonymous: Ints) -> Evidence:
+def evidence_from(rows: Ints, rejected: Ints, anonymous: Ints, redirected: Ints) -> Evidence:
     """The inverse of `rows_of`."""
     starts = np.flatnonzero(np.diff(rows[:, 0], prepend=-1)).tolist()
     spans = map(slice, starts, [*starts[1:], len(rows)])
     ranges = np.ascontiguousarray(rows[:, 1:])
-    return Evidence(
-        dict(zip(rows[starts, 0].tolist(), map(ranges.__getitem__, spans), strict=True)), rejected, anonymous
-    )
+    included = dict(zip(rows[starts, 0].tolist(), map(ranges.__getitem__, spans), strict=True))
+    return Evidence(included, rejected, anonymous, redirected=redirected)
 
 
 def with_newest_rejections(evidence: Evidence) -> Evidence:
@@ -93,7 +104,7 @@ def count_of(evidence: Evidence) -> int:
 def digest_of(evidence: Evidence) -> bytes:
     """Equal for evidence that is written the same."""
     digest = hashlib.blake2b(np.ascontiguousarray(evidence.rejected, dtype=np.int64).tobytes())
-    digest.update(b"|" + evidence.anonymous.tobytes())
+    digest.update(b"|" + evidence.anonymous.tobytes() + b"|" + evidence.redirected.tobytes())
     for robot, ranges in sorted(evidence.included.items()):
         if len(ranges):
             digest.update(f"|{robot}:{len(ranges)}|".encode() + ranges.tobytes())

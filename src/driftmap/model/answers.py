@@ -51,6 +51,8 @@ class EvidenceJson(msgspec.Struct, omit_defaults=True):
     # Only if several of those rows are one landmark: for each row, the index of the first such row.
     anonymous_tracks: list[int] = []
     doubtful: list[tuple[int, int]] = []  # Steps of odometry that are used, but that `protection_m` doubts.
+    # Robot, `seq` and peer: closures whose peer's drive has since been given that id.
+    redirected: list[tuple[int, int, int]] = []
 
 
 class Heading(msgspec.Struct, kw_only=True):
@@ -288,7 +290,9 @@ def evidence_to_json(evidence: Evidence) -> EvidenceJson:
     included = {int(robot): ranges.tolist() for robot, ranges in sorted(evidence.included.items())}
     rows, tracks = evidence.anonymous[:, :4].tolist(), evidence.anonymous[:, 4].tolist()
     shared = tracks * (len({*tracks}) < len(tracks))
-    return EvidenceJson(included, rejected, rows, shared, evidence.doubtful.tolist())
+    return EvidenceJson(
+        included, rejected, rows, shared, evidence.doubtful.tolist(), evidence.redirected.tolist()
+    )
 
 
 def evidence_from_json(evidence: EvidenceJson) -> Evidence:
@@ -299,4 +303,5 @@ def evidence_from_json(evidence: EvidenceJson) -> Evidence:
     tracks = evidence.anonymous_tracks or range(len(evidence.anonymous))
     rows = [(*row, track) for row, track in zip(evidence.anonymous, tracks, strict=True)]
     anonymous = np.array(rows, dtype=np.int64).reshape(-1, 5)
-    return Evidence(included, pairs(evidence.rejected), anonymous, pairs(evidence.doubtful))
+    redirected = np.array(evidence.redirected, dtype=np.int64).reshape(-1, 3)
+    return Evidence(included, pairs(evidence.rejected), anonymous, pairs(evidence.doubtful), redirected)

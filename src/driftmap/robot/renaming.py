@@ -9,12 +9,13 @@ import secrets
 import shutil
 from collections.abc import Iterator
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from driftmap.engines.base import EngineFactory
+from driftmap.engines.base import EngineFactory, Move
 from driftmap.exchange import Exchange
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Measurement, PeerSighting, Start
@@ -75,7 +76,8 @@ def move_log(
     if first is not None and not 0 <= first <= back.measured + 1:
         raise InputError(f"the log ends at seq {back.measured}, so no drive began at seq {first}")
     retired: tuple[int, list[Record]] | None
-    retired = back.engine.retire(first) if hasattr(back.engine, "retire") else (first or 0, [])
+    move_from = partial(_move, robot, log, new_id)
+    retired = back.engine.retire(first, move_from) if hasattr(back.engine, "retire") else (first or 0, [])
     if retired is None:
         raise InputError(
             f"robot {robot} has heard of no other log under its id. If it has had one, give the seq at which"
@@ -107,11 +109,23 @@ def move_log(
     return Renamed(robot, first, shift, back.measured - shift)
 
 
+def _move(robot: int, log: Log, new_id: int, first: int) -> Move | None:
+    if not log.has(first):
+        return None
+    newest, t = _admitted(robot, log, first).newest_pose, log.read(first, first)[0].t
+    return Move(new_id, 0 if newest is None else newest + 1, t, log.stored_s(first))
+
+
+def _admitted(robot: int, log: Log, count: int) -> Admitted:
+    admitted = Admitted(robot)
+    for batch in log.batches(0, count - 1):
+        admitted.admit(batch.measurements)
+    return admitted
+
+
 def _starts(robot: int, log: Log, first: int) -> list[Start]:
     """They declare the older poses that the log names from that seq on."""
-    before = Admitted(robot)
-    for batch in log.batches(0, first - 1):
-        before.admit(batch.measurements)
+    before = _admitted(robot, log, first)
     if (newest := before.newest_pose) is None:
         return []
     named = {pose for m in _from(log, first) for pose in before.own_poses(m) if pose <= newest}

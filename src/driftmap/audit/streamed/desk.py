@@ -114,6 +114,7 @@ class Desk:
             rows_of(evidence),
             evidence.rejected,
             evidence.anonymous,
+            evidence.redirected,
             sorted({*snapshot.landmarks.frames, *snapshot.poses.frames}),
             snapshot.poses.ids if request.to_solve else _NO_IDS,
             None if optimum is None or request.to_solve else distances(snapshot, optimum),

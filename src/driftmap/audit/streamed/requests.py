@@ -59,6 +59,7 @@ class Summary(msgspec.Struct):
     included: Ints  # Rows of robot, first `seq` and last.
     rejected: Ints
     anonymous: Ints
+    redirected: Ints
     frames: list[str]
     pose_ids: Ints
     distances: Finding | None  # From the solution that judged the robot's final answer, if this desk has it.

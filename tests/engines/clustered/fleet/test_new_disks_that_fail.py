@@ -58,3 +58,20 @@ def more_of(swap):
 
 def test_the_first_drive_keeps_its_prior_though_the_outcast_replaced_the_conditional_that_held_it():
     assert Trial(new_drives(7311), "clustered").run().violation is None
+
+
+def test_a_new_drive_that_won_by_a_wrong_clock_while_it_was_off_yields_once_it_measures():
+    swap = Swap(strangers=True, poses=400)
+    table = swap.table
+    table.heal()
+    table.partition([0, 2, 3])
+    table.jump_clock(0, -1e9)
+    swap.drive_on(100)
+    table.kill(0)
+    table.heal()
+    table.run_for(20.0)
+    assert table.status(1).engine["outcasts"]
+    table.restart(0)
+    table.give(0, more_of(swap))
+    swap.assert_first_drive_stands(1, 2, 3)
+    swap.assert_stalls()

@@ -35,6 +35,9 @@ class Agreed:
         self._terms = waiting
         return ready
 
+    def forget(self, seq: int) -> None:
+        self._terms = [pair for pair in self._terms if pair[1].cover.ranges[0, 0] != seq]
+
     def review(self, is_lost: Callable[[int, int], bool]) -> None:
         """`is_lost` tells whether a peer's log has lost a seq."""
         self._hopeless = {

@@ -68,14 +68,10 @@ class EarlierRecords:
         return self._looked_at[2]
 
     def _has_single(self, said: Single) -> bool:
+        """Its peer may have been given a new id."""
         group, measured = self._store.group, self._read_log(said.seq, said.seq)
         (logged,) = singles.of_draft(group, singles.draft(group, measured, 0.0))
-        if (said.form, said.pose, said.peer, said.seen) != (
-            logged.form,
-            logged.pose,
-            logged.peer,
-            logged.seen,
-        ):
+        if (said.form, said.pose, said.seen) != (logged.form, logged.pose, logged.seen):
             return False
         # Another machine may round the last bit the other way.
         return said.form == Form.START or bool(

@@ -1,6 +1,6 @@
 """Who is in reach, as far as custody is concerned."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass, field
 
 from driftmap.engines.clustered.wire.sums import Life
@@ -20,6 +20,7 @@ class Company:
     known: Set[int] = frozenset()  # The robots that its disk knew of at the start.
     acknowledged: Mapping[int, int] = field(default_factory=dict)  # As in a `Reach`, like the next.
     round_trip_s: int = 0
+    author: Callable[[int, int], list[int]] = lambda robot, seq: []  # See `Lineages.author`.
 
     def has(self, life: Life) -> bool:
         robot, number = life

@@ -1,0 +1,81 @@
+"""Robot 0 comes back on a backup that was copied while it ran, and is given its old log or a new drive."""
+
+import pytest
+from msgspec.structs import replace
+
+from driftmap.model.measurements import Odometry
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, drive, later, new_id_is_unused  # noqa: F401
+
+
+def onward(swap, poses, t):
+    """Another drive, which goes on by odometry from the copy's last pose."""
+    table, last = swap.table, max(m.to for m in swap.first[: swap.kept] if isinstance(m, Odometry))
+    new = later(drive(poses, 5, 0.1 * last, **swap.kind)[1:], t, last)
+    new = new[next(n for n, m in enumerate(new) if isinstance(m, Odometry)) :]
+    table.logs[0] = renumbered([*swap.first[: swap.kept], *new])
+    table.hosts[0].feed.rewind(swap.kept - 1)
+    table.restart(0)
+    return new
+
+
+@pytest.mark.parametrize("t", [0.0, 25.0, 60.0], ids=["a new shift", "within what was lost", "later"])
+@pytest.mark.parametrize("kind", ["summed", "raw"])
+def test_holders_know_one_step_of_a_dead_robots_new_drive_by_its_time(kind, t):
+    swap = Swap(kind, "running", strangers=True)
+    table = swap.table
+    table.heal()
+    table.partition([0, 2, 3])
+    onward(swap, 2, t)
+    table.run_until(70.0)
+    assert table.included(2)[0] == [[0, len(table.logs[0]) - 1]]
+    table.kill(0)
+    table.reboot(1)  # So that it remembers no old marks.
+    table.heal()
+    swap.assert_first_drive_stands(1, 2, 3)
+    assert [table.status(robot).engine.get("outcasts") for robot in (1, 2, 3)] == [1, 1, 1]
+    assert table.rename(0, NEW_ID, swap.kept).shift == swap.kept - 1
+
+
+def test_a_drive_whose_time_runs_on_from_the_copy_is_unconfirmed_until_the_next_mark():
+    swap = Swap(backup="running")
+    table = swap.table
+    onward(swap, 400, swap.first[swap.kept - 1].t)
+    log, table.logs[0] = table.logs[0], table.logs[0][: swap.kept + 50]
+    table.hosts[0].feed.rewind(swap.kept - 1)
+    table.run_for(10.0)
+    assert table.status(0).engine["unconfirmed"] == 50
+    table.give(0, log[swap.kept + 50 :])
+    table.run_for(5.0)
+    swap.assert_stalls()
+    assert table.rename(0, NEW_ID).first == swap.kept
+
+
+def with_pauses(log):
+    """It stands for 3 s after every 5."""
+    return [replace(m, t=m.t + 3 * (m.t // 5)) for m in log]
+
+
+@pytest.mark.parametrize("is_alone", [False, True], ids=["in range", "out of range"])
+@pytest.mark.parametrize("shift_s", [0.0, -100.0], ids=["old times", "other times"])
+def test_the_old_log_is_taken_back_whatever_its_pauses(is_alone, shift_s):
+    log = with_pauses(drive(600, 1))
+    table = Table({0: log, 1: drive(300, 2, 20.0), NEW_ID: []})
+    table.run_until(14.5)  # In a pause.
+    disk = table.backup(0)
+    table.rest().restore(0, disk)
+    kept = table.acknowledged[0] + 1
+    table.logs[0] = log[:kept]
+    table.hosts[0].feed.rewind(kept - 1)
+    if is_alone:
+        table.isolate(0)
+    table.restart(0)
+    size = len(log) if shift_s else 100  # Only a mark shows that nothing but the times differs.
+    for first in range(kept, len(log), size):
+        table.run_for(3.0)
+        table.give(0, later(log[first : first + size], shift_s))
+    table.run_for(3.0)
+    table.heal()
+    table.run_for(5.0)
+    table.rest().assert_exact()
+    assert not table.total("outcasts") and not table.total("unconfirmed")
