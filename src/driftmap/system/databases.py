@@ -84,6 +84,17 @@ def remove(path: Path) -> None:
             beside(path, suffix).unlink()
 
 
+def move(path: Path, target: Path) -> None:
+    """The write-ahead file goes first, so that it is never left for a new database to apply."""
+    with suppress(OSError):
+        if target.exists():
+            remove(target)
+        for suffix in "-wal", "":
+            with suppress(FileNotFoundError):
+                beside(path, suffix).replace(beside(target, suffix))
+    remove(path)
+
+
 def leave_empty_write_ahead_file(path: Path) -> None:
     """A backup that is copied over a later folder must replace that one's, which SQLite would apply."""
     with suppress(OSError):

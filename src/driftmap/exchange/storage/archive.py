@@ -34,6 +34,7 @@ class MemoryArchive(SpanIndex):
         # By source: the sum of the fingerprints of the records held.
         self.digests: dict[Source, int] = {}
         self.sums = Sums()
+        self.damage: list[str] = []  # What it was found to have lost at the start.
         # Records that have ceased to be live, oldest first. An engine may need one until its successors are
         # all here, so it is saved along with the news that replaces it, until the engine lets it go.
         self.replaced: list[Record] = []

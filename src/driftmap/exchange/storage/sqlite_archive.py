@@ -7,6 +7,7 @@ write is in `save`, in one transaction: if the disk is full, memory still has it
 """
 
 import heapq
+import logging
 import sqlite3
 import zlib
 from collections.abc import Iterator, Sequence
@@ -19,6 +20,16 @@ import msgspec
 from driftmap.exchange.storage import blocks
 from driftmap.exchange.storage.archive import MemoryArchive, Source
 from driftmap.exchange.storage.blocks import Label
+from driftmap.exchange.storage.rows import (
+    FORMAT_VERSION,
+    FORMATS,
+    checked,
+    entry_of,
+    journal_page,
+    replaced_page,
+    signed,
+)
+from driftmap.exchange.storage.salvage import salvage
 from driftmap.exchange.storage.sum_pages import PagedSums
 from driftmap.exchange.storage.sums import Difference
 from driftmap.exchange.wire import encode
@@ -27,8 +38,7 @@ from driftmap.model.messages import Change, Record
 from driftmap.model.spans import Held
 from driftmap.system import databases
 
-FORMAT_VERSION = 5
-_WITHOUT_SUMS = 4  # Such a file moves up when sums are first written to it, so opening it needs no room.
+_LOG = logging.getLogger(__name__)
 RECENT_BYTES = 2_000_000  # Of memory, for records that are not filed yet.
 _MOST_PAGES = 64  # Of the journal.
 _OVERHEAD_BYTES = 250  # Of the objects around a record's body.
@@ -49,8 +59,6 @@ COMMIT;
 """
 _BY_SPAN = "SELECT block FROM spans WHERE owner = ? AND topic = ? AND last >= ? AND first <= ?"
 _BY_PLACE = "SELECT first_stop, block FROM blocks WHERE owner = ? AND life = ? AND last_stop > ? ORDER BY 1"
-_Entry = tuple[int, int, int, int, int, bytes, int, int]  # A record, its life and its stop.
-_page_decoder = msgspec.msgpack.Decoder(tuple[list[_Entry], list[tuple[Source, int]]])
 
 
 class DamagedArchiveError(Exception):
@@ -72,7 +80,7 @@ class _Unfiled:
 
 
 class SqliteArchive(MemoryArchive):
-    """A crash loses its newest part, and a damaged file is replaced. Peers make up for both.
+    """A crash loses its newest part, and damage the rows that it hits. Peers make up for both.
 
     It may also be the last holder of a dead robot's evidence. So a file that can't be written is still read,
     and each save tries again to open it for writing; and one that can't be read is left alone.
@@ -84,12 +92,13 @@ class SqliteArchive(MemoryArchive):
             self._db.close()
             try:
                 connect()
-                return self._load()
+                self._load()
+                return self._take_in_salvage()
             except (*databases.ERRORS, msgspec.DecodeError, DamagedArchiveError, OSError) as error:
                 self._db.close()
                 if databases.code_of(error) in databases.BUSY:
                     raise InputError(f"another program has {path} open: close it, and start again") from None
-                self._discard_if_damaged(error)
+                self._set_aside_if_damaged(error)
                 cause = str(error)
         self.unreadable = f"cannot read {path}: {cause}. Mend that or delete the file, and restart the robot"
         self._db, self._is_writable = _empty(), False
@@ -105,7 +114,7 @@ class SqliteArchive(MemoryArchive):
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON;"
             f"PRAGMA cache_size = -{_CACHE_KB}"
         )
-        if _format_of(db) not in (_WITHOUT_SUMS, FORMAT_VERSION):
+        if _format_of(db) not in FORMATS:
             db.executescript(_SCHEMA)  # Fails on another version's tables, which are then replaced.
         self._is_writable = True
 
@@ -124,15 +133,40 @@ class SqliteArchive(MemoryArchive):
                     break
         return self._is_writable
 
-    def _discard_if_damaged(self, error: Exception) -> None:
+    def _set_aside_if_damaged(self, error: Exception) -> None:
         if databases.code_of(error) not in databases.NO_ROOM:
             self._db.close()
             if databases.is_damage(error, self._path):
-                databases.remove(self._path)
+                databases.move(self._path, self._aside)
+
+    @property
+    def _aside(self) -> Path:
+        return databases.beside(self._path, ".damaged")
+
+    def _take_in_salvage(self) -> None:
+        """The damaged file goes once that is durable, so a kill or a full disk only makes it start over."""
+        if not self._aside.exists():
+            return
+        found = salvage(self._aside)
+        for held in found.records:
+            self.put(Held(held.record, held.life, held.stop))
+        for source, prefix in found.prefixes:
+            self.advance(source, max(prefix, self.prefixes.get(source, 0)))
+        for difference in found.differences:
+            self.sums.add(difference)
+        self.replaced += [record for record in found.replaced if record not in self.replaced]
+        kept = f"{len(found.records)} records and {len(self.sums.rows)} sums"
+        self._note_damage(f"it was rebuilt from the {kept} that were sound")
+        if self.sync():
+            databases.remove(self._aside)
+
+    def _note_damage(self, what: str) -> None:
+        self.damage.append(what)
+        _LOG.warning("%s was damaged: %s. What is lost is fetched again, if peers hold it", self._path, what)
 
     def _damaged(self, error: Exception) -> DamagedArchiveError:
         if not isinstance(error, sqlite3.ProgrammingError):  # That only says that it is closed already.
-            self._discard_if_damaged(error)
+            self._set_aside_if_damaged(error)
         return DamagedArchiveError(str(error))
 
     def _raise_if_damage(self, error: Exception) -> None:
@@ -157,20 +191,22 @@ class SqliteArchive(MemoryArchive):
         db = self._db
         self._format = _format_of(db)
         databases.require_whole(db, "quick_check")
-        for owner, life, prefix, digest in map(_checked, db.execute("SELECT * FROM sources")):
+        for owner, life, prefix, digest in map(checked, db.execute("SELECT * FROM sources")):
             self.prefixes[owner, life], self.digests[owner, life] = prefix, digest
         self._replay_journal()
         self.replaced = self._stored_replaced()
         self._saved_replaced = self.replaced.copy()
         self.sums = self._paged_sums = PagedSums(db)
+        if lost := self._paged_sums.lost_pages:
+            self._note_damage(f"{lost} pages of sums are lost")
 
     def _replay_journal(self) -> None:
         self._page = 0
-        for number, page in map(_checked, self._db.execute("SELECT * FROM journal ORDER BY page").fetchall()):
+        for number, page in map(checked, self._db.execute("SELECT * FROM journal ORDER BY page").fetchall()):
             self._page = number
-            entries, advanced = _page_decoder.decode(page)
-            for entry in entries:
-                super().put(Held(Record(*entry[:6]), *entry[6:]))
+            records, advanced = journal_page(page)
+            for held in records:
+                super().put(held)
             for source, prefix in advanced:
                 self._touch(*source)
                 self.prefixes[source] = max(prefix, self.prefixes.get(source, 0))
@@ -179,14 +215,14 @@ class SqliteArchive(MemoryArchive):
     def _stored_replaced(self) -> list[Record]:
         if not self._db.execute("SELECT 1 FROM sqlite_master WHERE name = 'replaced'").fetchone():
             return []
-        rows = (row for row in self._db.execute("SELECT * FROM replaced") if row == _signed(row[0]))
-        return [Record(*fields) for page, _ in rows for fields in msgspec.msgpack.decode(page)]
+        rows = (row for row in self._db.execute("SELECT * FROM replaced") if row == signed(row[0]))
+        return [record for page, _ in rows for record in replaced_page(page)]
 
     def _write_replaced(self) -> None:
         self._db.execute("CREATE TABLE IF NOT EXISTS replaced (records BLOB, crc INT)")
         self._db.execute("DELETE FROM replaced")
         page = encode(list(map(msgspec.structs.astuple, self.replaced)))
-        self._db.execute("INSERT INTO replaced VALUES (?, ?)", _signed(page))
+        self._db.execute("INSERT INTO replaced VALUES (?, ?)", signed(page))
 
     @property
     def full(self) -> bool:
@@ -267,8 +303,8 @@ class SqliteArchive(MemoryArchive):
         owners = self._owners_to_file()
         try:
             with self._db:
-                page = encode((list(map(_entry, self._entries)), list(self._advanced.items())))
-                self._db.execute("INSERT INTO journal VALUES (?, ?, ?)", _signed(self._page, page))
+                page = encode((list(map(entry_of, self._entries)), list(self._advanced.items())))
+                self._db.execute("INSERT INTO journal VALUES (?, ?, ?)", signed(self._page, page))
                 if self.replaced != self._saved_replaced:
                     self._write_replaced()
                 for owner in owners:
@@ -311,14 +347,14 @@ class SqliteArchive(MemoryArchive):
             source = owner, life
             for rows in blocks.cut(self._streams.get(owner, {}).get(life, ())):
                 self._add_block(rows)
-            row = _signed(*source, self.prefixes.get(source, 0), self.digests.get(source, 0))
+            row = signed(*source, self.prefixes.get(source, 0), self.digests.get(source, 0))
             db.execute("INSERT OR REPLACE INTO sources VALUES (?, ?, ?, ?, ?)", row)
 
     def _add_block(self, rows: Sequence[Held]) -> None:
         label, data = blocks.write(rows)
         owner, source = label.owner, (label.owner, label.life)
         query = "INSERT INTO blocks VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)"
-        block = self._db.execute(query, (*_signed(*label), data)).lastrowid
+        block = self._db.execute(query, (*signed(*label), data)).lastrowid
         self._stops[source] = max(self._filed_stop(source), label.last_stop)
         for topic, (first, last) in blocks.spans(rows).items():
             self._db.execute(
@@ -373,7 +409,7 @@ class SqliteArchive(MemoryArchive):
         """The records in a row of `blocks`, unless they have been withdrawn."""
         block, data = row[0], row[-1]
         try:
-            label = Label(*_checked(row[1:-1]))
+            label = Label(*checked(row[1:-1]))
         except databases.ERRORS as error:
             raise self._damaged(error) from None
         if label.owner in self._unfiled and block in self._unfiled[label.owner].withdrawn:
@@ -384,6 +420,7 @@ class SqliteArchive(MemoryArchive):
             raise DamagedArchiveError("some records fail their checksum")
         self._touch(label.owner, label.life).withdrawn[block] = []
         self.digests[label.owner, label.life] -= label.digest  # The neighbours will see that, and mend it.
+        self._note_damage(f"a block of robot {label.owner}'s records is lost")
         return []
 
     def _touch(self, owner: int, life: int) -> _Unfiled:
@@ -411,22 +448,6 @@ def _empty() -> sqlite3.Connection:
 
 def _format_of(db: sqlite3.Connection) -> int:
     return int(db.execute("PRAGMA user_version").fetchone()[0])
-
-
-def _signed(*row: int | bytes) -> tuple:
-    """A row with its checksum. SQLite checks its own structure, but not the values."""
-    return *row, zlib.crc32(encode(row))
-
-
-def _checked(row: tuple) -> tuple:
-    if row != _signed(*row[:-1]):
-        raise sqlite3.DatabaseError("the archive is damaged")
-    return row[:-1]
-
-
-def _entry(held: Held) -> _Entry:
-    r = held.record
-    return r.owner, r.topic, r.first, r.last, r.revision, r.body, held.life, held.stop
 
 
 def _memory_bytes(held: Held) -> int:

@@ -16,20 +16,28 @@ _MOST_UNSAVED = 20_000  # Beyond this, as when the disk is full, the next save w
 _decode = msgspec.msgpack.Decoder(list[Difference]).decode
 
 
+def differences_in(page: object, crc: object) -> list[Difference] | None:
+    if isinstance(page, bytes) and zlib.crc32(page) == crc:
+        with suppress(msgspec.DecodeError):
+            return _decode(page)
+    return None
+
+
 class PagedSums(Sums):
     """A damaged page is skipped, which leaves some sums at older versions."""
 
     def __init__(self, db: sqlite3.Connection) -> None:
         super().__init__()
         self._unsaved: list[Difference] = []
-        self._written_bytes = 0
+        self._written_bytes = self.lost_pages = 0
         if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'sums'").fetchone():
             for page, crc in db.execute("SELECT differences, crc FROM sums ORDER BY page"):
-                if isinstance(page, bytes) and zlib.crc32(page) == crc:
+                if (differences := differences_in(page, crc)) is None:
+                    self.lost_pages += 1
+                else:
                     self._written_bytes += len(page)
-                    with suppress(msgspec.DecodeError):
-                        self._replay(_decode(page))
-        self._limit_bytes = self._written_bytes * 4 // 5 + _LEAST_STALE_BYTES
+                    self._replay(differences)
+        self._limit_bytes = -1 if self.lost_pages else self._written_bytes * 4 // 5 + _LEAST_STALE_BYTES
 
     def _replay(self, differences: list[Difference]) -> None:
         for difference in differences:
