@@ -4,8 +4,12 @@ from dataclasses import replace
 
 import pytest
 
+from driftmap.audit import promises
+from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks.review import review
 from driftmap.audit.report import audit
 from driftmap.model.measurements import Survey
+from driftmap.virtual.questions import ask_all
 from driftmap.virtual.run import observe
 from tests.audit.test_promises import converged
 from tests.audit.worlds import World, gallery, widened
@@ -39,21 +43,47 @@ def faults(ride):
     return [x.detail for x in audit(observe(ride.table()), workers=1).promises if x.held is False]
 
 
-def with_surveys_beyond(count):
-    ride = Ride("slow", blind=10)
+def with_surveys_beyond(count, fault="slow", dim=2):
+    ride = Ride(fault, dim, blind=10)
     assert all(isinstance(m, Survey) for m in ride.logs[0][-4:])
     del ride.logs[0][count - 4 :]
     return ride
 
 
 def test_one_survey_may_lose_to_a_stretch_that_moved_its_tag_but_the_truth_is_still_missed():
-    [fault] = faults(with_surveys_beyond(1))
+    [fault] = faults(with_surveys_beyond(1, "slide"))
     assert "true positions" in fault
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a moving stretch costs as much as two surveys")
-def test_two_true_surveys_that_agree_win_against_wheels_that_slip_unseen():
-    assert faults(with_surveys_beyond(2)) == []
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any false survey has the data of such a slide")
+@pytest.mark.parametrize("count", [1, 2])
+def test_true_surveys_are_heard_against_a_slide_to_the_side_that_no_tag_sees(count):
+    assert faults(with_surveys_beyond(count, "slide")) == []
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("fault", ["slow", "spin"])
+def test_one_true_survey_against_wheels_that_slip_unseen_is_a_conflict_and_is_covered(fault, dim):
+    table = (ride := with_surveys_beyond(1, fault, dim)).table().rest()
+    assert table.status(0).conflicts and ride.misses(table) < 4.5 and faults(ride) == []
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_two_true_surveys_that_agree_win_against_wheels_that_slip_unseen(dim):
+    assert faults(with_surveys_beyond(2, dim=dim)) == []
+
+
+@pytest.mark.parametrize(("axis", "excused"), [(0, True), (1, False)])
+def test_a_false_survey_excuses_wide_error_bars_only_if_a_slip_would_have_the_same_data(axis, excused):
+    (ride := with_surveys_beyond(1, "none")).logs[0][-1].value[axis] += 3.0
+    table = ride.table().rest()
+
+    def holds(factor):
+        answers = [replace(x, body=widened(x.body, factor)) for x in ask_all(table)]
+        return promises.converged_in(review(Auditor(table.logs.get), answers, table.acknowledged, None)).held
+
+    assert bool(table.status(0).conflicts) is excused
+    assert [holds(1.0), holds(100.0 if excused else 2.0)] == [True, False]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are rejected, and then covered")

@@ -7,6 +7,7 @@ from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.geometry import GROUPS
 from tests.gaussian.synthetic import measured, sighted
 from tests.outliers.stories import belief_of, survey
+from tests.outliers.worlds import worst_sigmas
 
 GROUP = GROUPS[2]
 
@@ -64,4 +65,8 @@ def test_two_neighbouring_surveys_with_one_error_show_no_stretch():
     claims = [claim for claim in tunnel([0, 0, 0], [0, 29, 30]) if claim.name[:2] not in [(1, 29), (1, 30)]]
     claims += [survey(GROUP, 0, [0.001 * n, 2.0], n) for n in (1, 2)]
     false = [survey(GROUP, n, [4.0 * n + 3, 2.0]) for n in (29, 30)]
-    assert belief_of(GROUP, [prior, *claims, *false]).rejected == set(false)
+    belief = belief_of(GROUP, [prior, *claims, *false])
+    # They are also the data of wheels that slipped once, which is one mistake for two. Both are covered.
+    assert belief.noise_scale == 1 and any(set(false) <= {*x.kept, *x.rejected} for x in belief.conflicts)
+    for off_m in 0, 3:
+        assert worst_sigmas(belief, {0: [0, 2], 29: [116 + off_m, 2], 30: [120 + off_m, 2]}) < 2.4

@@ -17,11 +17,11 @@ def still_open(dim, seed, mistakes, reason):
 @pytest.mark.parametrize(
     ("dim", "seed", "mistakes"),
     [
-        still_open(2, 1003, ["prior"], "one lone sighting is taken as misread, and puts no prior in doubt"),
-        still_open(3, 3, ["prior"], "one lone sighting is taken as misread, and puts no prior in doubt"),
+        (2, 1003, ["prior"]),
+        (3, 3, ["prior"]),
         still_open(3, 15, ["prior"], "drift has a score of its own, by which it beats a false prior"),
-        still_open(2, 28, ["step"], "the sighting that refutes the step lies at another tag's spot"),
-        still_open(2, 38, ["survey", "survey"], "only explanations with the fewest mistakes are covered"),
+        (2, 28, ["step"]),
+        (2, 38, ["survey", "survey"]),
     ],
 )
 def test_error_bars_cover_the_truth_where_a_true_claim_is_rejected(dim, seed, mistakes):

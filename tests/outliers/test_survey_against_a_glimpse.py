@@ -17,7 +17,8 @@ def belief_with(seen):
 def test_it_is_a_conflict_and_error_bars_cover_both():
     belief = belief_with(SEEN)
     gap, covariance = belief.map().means[1] - SEEN, belief.map().covariances[1]
-    assert len(belief.conflicts) == 1 and gap @ np.linalg.solve(covariance, gap) < 6
+    assert [x.kept[0].factor.landmarks for x in belief.conflicts] == [(), (2,)]  # The prior, and the survey.
+    assert gap @ np.linalg.solve(covariance, gap) < 6
 
 
 def test_it_is_none_if_the_sighting_is_of_another_tag():

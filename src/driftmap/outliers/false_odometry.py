@@ -17,7 +17,7 @@ from driftmap.gaussian.ragged import ints, starts_of
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Ints
 from driftmap.outliers.debiasing import restated, select_despite_bias
-from driftmap.outliers.gating.cost import ANCHOR, TIE
+from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, TIE
 from driftmap.outliers.gating.strain import Strained, freed_of
 from driftmap.outliers.hypotheses.conflicts import Conflict, OtherAnswers
 from driftmap.outliers.hypotheses.stretches import MOST_UNDERSTATED, Rival, errors_of, giving, roots_of
@@ -28,6 +28,7 @@ _MOST_TRIES = 8  # Any further rivals are only covered.
 
 def select_despite_odometry(problem: Problem) -> Selection:
     best, won = select_despite_bias(problem), list[tuple[Rival, list[Ints]]]()
+    given = {claim.name: claim for claim in problem.claims} if best.rivals else {}
     is_close: dict[bytes, bool] = {}  # By the stretches of a rival that has lost.
     for _ in range(_MOST_TRIES):
         if not (rival := next((x for x in best.rivals if x.cut.tobytes() not in is_close), None)):
@@ -39,7 +40,8 @@ def select_despite_odometry(problem: Problem) -> Selection:
         if noisier and noisier.cost + ANCHOR < min(best.cost, other.cost + rival.price + TIE):
             best = noisier
             break
-        if (saved := best.cost - other.cost - rival.price) > 0 and _frames(other) <= _frames(best):
+        # To leave a frame in two, it must save a whole mistake.
+        if (saved := best.cost - other.cost - rival.price) > CLOSURE * (_frames(other) > _frames(best)):
             won.append((rival, _runners_up(best, rival) if saved < ANCHOR else []))
             best, problem = other, broken
         else:
@@ -52,7 +54,11 @@ def select_despite_odometry(problem: Problem) -> Selection:
             best = _covering(
                 best, rival.series, rival.opposed, [*rival.doubts, *_alike(best, rival, rival.doubts[-1])]
             )
-    return best
+    listed = (
+        Conflict(x.kept, tuple(given[y.name] if y.is_broken else y for y in x.rejected))
+        for x in best.conflicts
+    )
+    return replace(best, conflicts=[*listed])
 
 
 def _frames(selection: Selection) -> int:

@@ -1,10 +1,10 @@
 """Where odometry that no tag spans is contradicted, and any of its steps may be the false one."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 import numpy as np
 
-from driftmap.audit.checks.residuals import predictions, testable
+from driftmap.audit.checks.residuals import gate, predictions, testable
 from driftmap.audit.solving.problem import pooled
 from driftmap.audit.solving.solution import Solution
 from driftmap.audit.suspects import Suspects
@@ -15,6 +15,7 @@ _SAMPLE = 60
 _ONE_PASS = 60  # Poses with sightings, between two sightings of a tag.
 _STRAINED = 25.0  # In χ²: five sigmas, of the drift that the priors and surveys show.
 _LEAST_REDUNDANCY = 1e-9
+_UNCHECKED, _UNLUCKY = 1e-6, 1e-5  # A redundancy; and how often a true slip fits worse.
 
 
 def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solution, drift: float) -> float:
@@ -22,6 +23,7 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
 
     The error is that of a step which is set aside, or the opening of a loop whose steps are all in use. With
     a truth that shows false ones in use, it is also that of the good measurements which they drive out.
+    Or it is that of a prior or survey which is set aside, and would fit if unchecked wheels had slipped.
     """
     steps = [log.tables[Kind.ODOMETRY].where(_unspanned(log)) for log in logs if Kind.ODOMETRY in log.tables]
     if not steps or not len(blind := Table.joined(steps)):
@@ -34,14 +36,35 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
     used = used.where(np.linspace(0, len(used) - 1, min(_SAMPLE, len(used))).astype(np.int64))
     # Where all the noise is understated, a strain must stand out from the rest, or be half of it all.
     least = max(_STRAINED * drift**2, min(_STRAINED * solution.fit, solution.cost))
+    is_unchecked = np.zeros(len(used), dtype=np.bool_)
     for row, residual, predicted in predictions(Kind.ODOMETRY, used, solution):
         left, axes = np.linalg.eigh(np.eye(len(residual)) - predicted)
         freed = axes @ (residual @ axes * (left > _LEAST_REDUNDANCY) / np.maximum(left, _LEAST_REDUNDANCY))
         errors += [np.linalg.solve(used.root[row], freed)] * bool(residual @ freed > least)
+        is_unchecked[row] = left.min() < _UNCHECKED
+    errors += _slips(used.where(is_unchecked), suspects, solution) if is_unchecked.any() else ()
     dim = solution.group.dim
     across_m = float(np.linalg.norm(np.ptp(solution.state[1:, :dim], axis=0)))
     sways_m = (np.linalg.norm(x[:dim]) + min(float(np.linalg.norm(x[dim:])), 2.0) * across_m for x in errors)
     return float(max(sways_m, default=0.0))
+
+
+def _slips(steps: Table, suspects: Suspects, solution: Solution) -> Iterator[Floats]:
+    """The errors of the anchors that are set aside, and are off only along one of those steps."""
+    ends, dim = testable(Kind.ODOMETRY, steps, solution)[0], solution.group.dim
+    ways = solution.state[ends.b, :dim] - solution.state[ends.a, :dim]
+    for kind, table in (*suspects.good_aside.items(), *suspects.false_aside.items()):
+        for row, residual, predicted in predictions(kind, table, solution) if kind in ANCHORS else ():
+            axes = solution.group.rotation(table.value[row]) if kind is Kind.PRIOR else np.eye(dim)
+            moves, weight = (
+                ways @ axes @ table.root[row, :, :dim].T,
+                np.linalg.inv(np.eye(len(residual)) + predicted),
+            )
+            explained = (moves @ weight @ residual) ** 2 / (moves @ weight * moves).sum(axis=1).clip(1e-30)
+            if residual @ weight @ residual - explained.max() < gate(table, _UNLUCKY) * max(
+                solution.fit, 1.0
+            ):
+                yield np.linalg.solve(table.root[row], residual)
 
 
 def false_steps(logs: Collection[Log], suspects: Suspects) -> dict[Kind, Table]:

@@ -53,6 +53,17 @@ def prices(state: State, among: Ints) -> Floats:
     return price
 
 
+def benefit(state: State, among: Ints, are_tested: Bools | bool) -> float:
+    """What those candidates are worth in a tie with an anchor, beyond their prices, if they fit without it.
+
+    Tags are cheap since they often move or are misread. But a misreading lies at another tag's spot, and a
+    moved tag leaves a track, which seldom passes a test. Anything else is as rare as a false anchor.
+    """
+    tags = among[state.candidates.sighting[among] | (state.candidates.end[among] < 0) & are_tested]
+    tags = tags[~may_be_misread(state.backbone, tags, state.solution.values, state.frames)]
+    return float(prices(state, tags).sum() * (ANCHOR / TAG - 1))
+
+
 def _runs(state: State, closures: Ints) -> Ints:
     """For each, the first in its row. Neither ids nor nodes tell that, since both come at any rate."""
     backbone = state.backbone

@@ -20,6 +20,7 @@ from driftmap.outliers.gating.strain import Strained
 COVERED = 3.0
 ANYWHERE = 1e10  # Metres or radians. No measurement may state so large a sigma.
 MOST_RIVALS, MOST_STRAINED = 8, 32
+_ALONE = 0.999  # Of the hold on an axis.
 _FULL_SWING_RAD = 2.0  # As a twist, it moves a point as far as any turn does.
 _LONGEST_LEVER_M = 1e5  # A move with less turn in it is a shift, and has no bound.
 
@@ -56,9 +57,10 @@ class OtherAnswers:
         for kept, rivals in sides:
             held = solution.whitened(kept)[0].T
             response, gives = solution.sigma.times(held.toarray(order="C")), []
+            free = _least_strained(held.T @ response) if len(kept) > 1 else np.eye(held.shape[1])
             for rival in rivals[_spread(len(rivals), MOST_RIVALS), None]:
                 jacobian, residual = solution.whitened(rival)
-                gives.append(np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0])
+                gives.append(free @ np.linalg.lstsq(jacobian @ response @ free, -residual, rcond=1e-9)[0])
             if gives:
                 gives += [gives[0] + swing for swing in _swings(solution, held, response, rivals)]
                 self._forces.append((held, np.column_stack(gives)))
@@ -106,6 +108,12 @@ class OtherAnswers:
         return farthest
 
 
+def _least_strained(predicted: Floats) -> Floats:
+    """Columns of gives that strain the rest alike, so that claims which hold one part give way together."""
+    shares, axes = np.linalg.eigh(predicted)
+    return axes / np.sqrt(np.maximum(1 - shares, 1 - _ALONE))
+
+
 def yielding(state: State, kept: Ints, rivals: Ints) -> Strained:
     """That one candidate, giving way by as much as its rivals need."""
     solution, claims = state.solution, state.candidates.claim
@@ -114,11 +122,27 @@ def yielding(state: State, kept: Ints, rivals: Ints) -> Strained:
     return Strained(claims[kept], np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0][None])
 
 
+def swinging(solution: Solution, anchors: Ints, surveys: Ints) -> Strained:
+    """Each anchor, giving way where it is least checked, until its part could reach those surveys.
+
+    They are in a local frame, so they don't say how far that is. It is at most the span of the two.
+    """
+    problem, dim = solution.problem, solution.problem.group.dim
+    points = problem.end_value[problem.end_start[np.append(anchors, surveys)], :dim]
+    span_m, gives = np.linalg.norm(np.ptp(points, axis=0)), np.zeros((len(anchors), problem.group.dof))
+    for give, anchor in zip(gives, anchors[:, None], strict=True):
+        response = solution.sigma.times((held := solution.whitened(anchor)[0]).T.toarray(order="C"))
+        axis = np.linalg.eigh(held @ response)[1][:, -1]
+        moves = (response @ axis).reshape(len(solution.values), -1)[:, :dim]
+        give[: len(axis)] = axis * span_m / np.linalg.norm(moves[problem.end_node[problem.end_start[anchor]]])
+    return Strained(anchors, gives)
+
+
 def _swings(solution: Solution, held: csc_array, response: Floats, rivals: Ints) -> Iterator[Floats]:
     """Where the kept claims alone hold a part: the gives that turn it as its rivals can't tell."""
     group, count = solution.problem.group, solution.problem.pose_count
     shares, axes = np.linalg.eigh(held.T @ response)
-    if (shares > 0.999).sum() == group.dof:
+    if (shares > _ALONE).sum() == group.dof:
         alone = axes[:, -group.dof :] if len(shares) > group.dof else np.eye(group.dof)
         for free in (alone @ null_space(solution.whitened(rivals)[0] @ response @ alone, rcond=1e-6)).T:
             turns = (response @ free).reshape(-1, group.dof)[:count, group.dim :]

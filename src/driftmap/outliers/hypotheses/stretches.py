@@ -3,6 +3,7 @@
 A *stretch* is a piece with no landmarks, so that nothing has tested its steps. To the rest of the graph,
 doing without any one of them is the same as doing without all. A *stand* is a stretch that says that its
 robot stood still, as it does in a lift. Stands at one place are one mistake, since they share the lift.
+A *slip* only makes a stretch longer or shorter. Few false claims would fit that, or a lift's move upwards.
 """
 
 from collections.abc import Iterator
@@ -21,9 +22,10 @@ from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, FOLLOWER, RUN_M, STEP
 from driftmap.outliers.gating.growth import Growth
 from driftmap.outliers.gating.strain import Strained, freed_of, strained
 from driftmap.outliers.structure import forest
+from driftmap.outliers.structure.trilateration import spread
 
-# The prices of a false stretch. A stand ties with one prior or survey, and any other with two.
-STAND, DRIVE = STEP, 2 * ANCHOR + TIE / 2
+# The prices of a false stretch. A stand or a slip ties with one prior or survey, and any other with two.
+STAND, SLIP, DRIVE = STEP, ANCHOR + TIE, 2 * ANCHOR + TIE / 2
 MOST_UNDERSTATED = 1000.0  # How many times the stated variance a path may have.
 _TWO_CLOSURES = CLOSURE + FOLLOWER / 2  # Less than they cost, and more than one does.
 _ONE_SPOT = 32  # Poses within which agreeing closures may be one mistake, and sightings one track.
@@ -32,6 +34,8 @@ _NEIGHBOURS = 8
 _ALIKE = 0.25  # Of their size: by how much two errors that agree may differ.
 _RIGID = 0.01  # Of the distance between two surveys: by how much the path may drift besides.
 _NO_EFFECT = 1e-6  # In sigmas of one claim, for a sigma of another.
+_MOST_SLIP, _DEEPEST_M = 2.0, 4000.0  # In lengths of its stretch; and of a shaft.
+_UNLUCKY = 1e-4  # The share of true slips and lifts that fit too badly to count as such.
 _NONE = np.empty(0, dtype=np.int64)
 
 
@@ -101,6 +105,30 @@ def roots_of(solution: Solution, stretches: Ints) -> Floats:
     return numbers.root[numbers.root_start[stretches, None] + np.arange(dof * dof)].reshape(-1, dof, dof)
 
 
+def _slips(growth: Growth, stretches: Ints) -> Floats:
+    """By stretch, in its last pose's axes: the longest along its chord, and ahead at each of its ends."""
+    group, ends = growth.problem.group, growth.backbone.given.end_start[stretches]
+    value = growth.backbone.ends.value[ends]
+    lengths_m = np.linalg.norm(chords := group.inverse(value)[:, : group.dim], axis=1, keepdims=True)
+    ways = [chords, lengths_m * group.rotation(value)[:, 0], lengths_m * np.eye(group.dim)[0]]
+    return _MOST_SLIP * np.stack(ways, axis=2)
+
+
+def _mends(growth: Growth, stretches: Ints, ways: Floats, opposed: Ints) -> bool:
+    """Whether the opposed claims would all pass, if one stretch were off by up to a column of its `ways`."""
+    solution, dim = growth.state.solution, growth.problem.group.dim
+    jacobian, residual = solution.whitened(spread(opposed, _NEIGHBOURS))
+    effects = solution.sigma.between(jacobian, solution.whitened(stretches)[0])
+    effects = effects.reshape(len(residual), len(stretches), -1).transpose(1, 0, 2)
+    whiten = np.linalg.inv(
+        np.linalg.cholesky(np.eye(len(residual)) + solution.sigma.between(jacobian, jacobian))
+    )
+    moves, residual = whiten @ effects @ roots_of(solution, stretches)[:, :, :dim] @ ways, whiten @ residual
+    shares = np.clip(residual @ moves / np.maximum((moves**2).sum(axis=1), _NO_EFFECT**2), -1.0, 1.0)
+    left = ((residual[:, None] - shares[:, None] * moves) ** 2).sum(axis=1).min()
+    return bool(left < max(growth.scale, growth.drift) * gate(len(residual), _UNLUCKY))
+
+
 def _spanned(growth: Growth) -> Bools:
     """By pose: whether lone sightings that are in show one tag at it or just before, and just after it."""
     given, ends = growth.backbone.given, growth.backbone.ends
@@ -124,6 +152,11 @@ def _are_stands(growth: Growth, ends: Ints) -> Bools:
     steps = np.abs(ids[given.end_node[ends]] - ids[growth.backbone.ends.anchor[ends]])
     creeps = np.linalg.norm(moves[:, : group.dim], axis=1) < _CREEP_M * steps
     return creeps & (squares < gate(group.dof, 0.02) + steps)
+
+
+def _are_anchored(growth: Growth, among: Ints) -> Bools:
+    """The priors and surveys among those candidates, and the sightings of what only a survey holds."""
+    return (growth.candidates.near[among] == 0) | (growth.backbone.body[growth.candidates.far[among]] == 0)
 
 
 def _agreeing(growth: Growth) -> Iterator[tuple[Ints, Ints]]:
@@ -163,7 +196,7 @@ def _agreeing(growth: Growth) -> Iterator[tuple[Ints, Ints]]:
     alike = sorted(batches(forest.joined(np.arange(len(out)), one[agree], other[agree])), key=len)
     for some in [np.flatnonzero(is_near), *alike[::-1]]:
         sides = np.stack([candidates.near[out[some]], candidates.far[out[some]]])
-        if is_anchor[some].any() or len(np.unique(growth.backbone.landmark[sides[1]])) > 1:
+        if _are_anchored(growth, out[some]).any() or len(np.unique(growth.backbone.landmark[sides[1]])) > 1:
             leader = np.full_like(some, some[is_anchor[some].argmax()])
             is_turned = (misses_m(leader, some).argmin(axis=0) > 0) & ~is_anchor[some]
             yield out[some], np.where(is_turned, sides[::-1], sides)
@@ -202,13 +235,17 @@ class _Graph(NamedTuple):
                 )
 
     def against_all(self) -> list[Rival]:
-        """False closures come in runs. So a run counts only if it is over twice any that stays false."""
+        """False closures come in runs. So a run must show a lift, or be over twice any that stays false."""
         closure = self.growth.candidates.closure
         found = [(group, self.against(group, sides)) for group, sides in _agreeing(self.growth)]
         explained = np.concatenate([_NONE, *(group for group, rival in found if rival)])
         false = (np.setdiff1d(group[closure[group]], explained) for group, _ in found)
         most = 2 * max(map(len, false), default=0)
-        return [rival for group, rival in found if rival and (len(group) > most or not closure[group].all())]
+        return [
+            rival
+            for group, rival in found
+            if rival and (len(group) > most or not closure[group].all() or self._is_lift(rival))
+        ]
 
     def against(self, group: Ints, sides: Ints) -> Rival | None:
         """Any stands, or else the one stretch, without which those candidates would lie between two parts."""
@@ -216,14 +253,17 @@ class _Graph(NamedTuple):
         group, sides = group[is_across], sides[:, is_across]
         if not (worth := prices(growth.state, group).sum()) > _TWO_CLOSURES:
             return None
+        worth = max(worth, ANCHOR * _are_anchored(growth, group).any())
         solution, poses = growth.state.solution, growth.backbone.given.keys.poses
         are_closures = growth.candidates.closure[group].all()
         if are_closures and growth.exhausted:  # Among so many false ones some agree, and costs are noise.
             return None
         ends = [poses[node] for node in sides[0].tolist() if are_closures]
         is_spread = ends and max(ends) > (min(ends)[0], min(ends)[1] + _ONE_SPOT)
+        has_closures = growth.candidates.closure[group].any()
         for may_go, price, least in (
             (self.stands, STAND, _TWO_CLOSURES),
+            (~self.stands, SLIP, np.inf if has_closures else ANCHOR - TIE),  # False runs lie along tunnels.
             (np.ones_like(self.stands), DRIVE, _TWO_CLOSURES if is_spread else ANCHOR + TIE),
         ):
             if worth > least and (found := self._parting(self.part[sides], may_go, price == STAND)):
@@ -239,10 +279,22 @@ class _Graph(NamedTuple):
                     growth.candidates.claim[group],
                     float(np.median(growth.state.tests.chi2[group])),
                 )
+                if price == SLIP and not _mends(growth, series, _slips(growth, series), claims):
+                    continue
                 scale = chi2 / solution.problem.group.dof if are_closures and price == DRIVE else 1.0
                 stated, doubts = claims[growth.candidates.end[group] >= 0], giving(solution, series, claims)
                 return Rival(cut, series, stated, price, least, doubts, self._unchecked(cut), scale)
         return None
+
+    def _is_lift(self, rival: Rival) -> bool:
+        """Up is the frame's z, or the robot's own."""
+        solution, stands = self.growth.state.solution, np.intersect1d(rival.cut, self.stretches[self.stands])
+        if (group := solution.problem.group).dim < 3 or not len(stands):
+            return False
+        ups = group.rotation(solution.values[solution.problem.anchor[stands]])[:, 2]
+        return _mends(
+            self.growth, stands, _DEEPEST_M * np.stack([ups, 0 * ups + [0, 0, 1]], axis=2), rival.opposed
+        )
 
     def _price(self, stands: Ints) -> float:
         solution = self.growth.state.solution

@@ -149,6 +149,8 @@ def unchecked_ends(growth: Growth) -> Ints:
     run = forest.joined(
         np.arange(given.pose_count), growth.backbone.ends.anchor[steps], given.end_node[steps]
     )
+    kept = growth.state.on & candidates.step  # Several in a row may be in doubt.
+    run = forest.joined(run, candidates.near[kept], candidates.far[kept])
     for after in np.unique(run[candidates.far[failed]]).tolist():
         is_after = is_piece[claim] & (run[given.anchor[claim]] == after)
         if (

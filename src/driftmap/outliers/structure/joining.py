@@ -60,15 +60,22 @@ def between_frames(backbone: Backbone, candidates: Ints, frames: Ints) -> Iterat
 
 
 def may_be_misread(backbone: Backbone, matches: Ints, values: Floats, frames: Ints) -> Bools:
-    """The lone sightings that are at the spot of another tag of their frame. Two would move a whole path."""
+    """The lone sightings that are at the spot of another tag of their frame. Two would move a whole path.
+
+    A misreading takes the place of a reading, so a tag that the same look places there doesn't count.
+    """
     candidates, first, out = backbone.candidates, backbone.given.pose_count, np.zeros(len(matches), np.bool_)
     seen = np.flatnonzero((candidates.sighting & ~candidates.trusted)[matches])
     if len(seen) and len(tags := values[first:, : backbone.given.group.dim]):
         lone, points = matches[seen], backbone.matched_points(values, matches[seen])[0]
         reach_m = np.minimum(3 * backbone.ends.sigma_m[candidates.end[lone]], 1.0)
+        given, look = backbone.given, np.full(len(values), -1)
+        glimpses = backbone.holding[backbone.judged[given.end_claim[backbone.holding]]]
+        look[backbone.tracks.end_node[glimpses]] = backbone.ends.anchor[glimpses]
         for at, one, near in zip(seen, lone, KDTree(tags).query_ball_point(points, reach_m), strict=True):
             near = first + ints(near)
             is_other = backbone.landmark[near] != backbone.landmark[candidates.far[one]]
+            is_other &= look[near] != candidates.near[one]
             out[at] = (is_other & (frames[near] == frames[candidates.near[one]])).any()
     return out
 

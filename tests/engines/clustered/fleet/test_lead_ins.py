@@ -38,7 +38,7 @@ def test_error_bars_cover_the_truth_before_the_first_sighting_and_stay_tight_aft
 def test_it_is_listed_as_a_conflict_and_planners_are_told_too():
     table = slipping(0, 0.1)
     joint = json.loads(table.query(1, JointQuery((), (10,), 200)))
-    assert table.status(1).conflicts == [{"kept": [(1, 1)], "rejected": [(1, 0)]}]
+    assert table.status(1).conflicts == [{"kept": [(1, 1), (1, 101)], "rejected": [(1, 0)]}]
     assert joint["covariance"][0][0] > 2.0**2 / 6
 
 

@@ -2,11 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from driftmap.audit.report import audit
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.wire.topics import topic_of
-from driftmap.model.measurements import Odometry, Sighting, Survey
+from driftmap.model.measurements import Closure, Odometry, Sighting, Survey
 from driftmap.virtual import VirtualFleet
 from driftmap.virtual.aims import dead_odometry
 from driftmap.virtual.run import observe
@@ -79,6 +80,17 @@ def test_one_prior_against_a_stand_is_a_conflict_and_is_covered(fault, beyond):
     table = ride.table().rest()
     assert table.status(0).conflicts and table.status(1).conflicts
     assert ride.misses(table) < 4.5
+
+
+@pytest.mark.parametrize("count", [3, 7])
+def test_closures_that_alone_show_a_lift_are_heard_beside_a_run_that_is_false(count):
+    ride = Ride("lift", 3, beyond="closures", blind=20, tags=False)
+    closures = [m for m in ride.logs[0] if isinstance(m, Closure)]
+    false = [replace(closures[0], pose=50 + n, peer=0, peer_pose=5 + n) for n in range(4)]
+    ride.logs[0] = renumbered([*ride.logs[0][: closures[0].seq + count], *false])
+    table = ride.table().rest()
+    assert rejected(table)[-4:] == [[0, m.seq] for m in ride.logs[0][-4:]]
+    assert table.status(0).conflicts and ride.misses(table) < 4.5
 
 
 def test_a_stand_that_tags_refute_where_it_begins_is_cut_off_where_it_goes_on_unseen():

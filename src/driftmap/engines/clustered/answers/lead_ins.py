@@ -9,6 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import Path
 from driftmap.engines.clustered.path.store import Store
@@ -66,19 +68,32 @@ def beside_steps(path: Path, belief: Belief) -> Iterator[LeadIn]:
         if not x or not store.blocks or (number := store.number_of(x.anchor[1])) is None:
             continue
         (start, stop), ends = store.run_of(number), [x.anchor, x.poses[0]]
-        if not start < number < stop or not belief.frame_of(ends[0]) == belief.frame_of(ends[1]) is not None:
+        if not start < number < stop or not (frame := belief.frame_of(ends[0])):
             continue
-        here, there = belief.poses(ends)
-        both = store.chain(number - 1, number + 1).steps
-        before, stated = both.values
-        error = group.difference(stated, believed := group.between(here, there))
-        if np.linalg.norm(group.difference(before, believed)) > np.linalg.norm(error) / 2:
-            seen = store.chain(max(number - _AT_ONCE, start), number).sightings.poses
-            first = int(seen[-1]) + 1 if len(seen) else store.id_of(max(number - _AT_ONCE, start))
+        here, both = belief.poses(ends[:1])[0], store.chain(number - 1, number + 1).steps
+        (before, stated), start = both.values, max(number - _AT_ONCE, start)
+        if frame == belief.frame_of(ends[1]):
+            believed = group.between(here, belief.poses(ends[1:])[0])
+        else:
+            believed = _by_tags(store.chain(start, min(number + _AT_ONCE, stop)), number - start)
+        error = group.difference(stated, believed)
+        if error.any() and np.linalg.norm(group.difference(before, believed)) > np.linalg.norm(error) / 2:
+            seen = store.chain(start, number).sightings.poses
+            first = int(seen[-1]) + 1 if len(seen) else store.id_of(start)
             gaps = (float(np.linalg.norm(gap)) for gap in np.split(error, [group.dim]))
             if first <= x.anchor[1]:
                 doubt = Doubt(first, x.anchor[1] + 1, here[: group.dim], *gaps)
                 yield LeadIn(int(both.seqs[1]), int(both.seqs[0]), doubt)
+
+
+def _by_tags(chain: Chain, place: int) -> Floats:
+    """That step, shifted so that the first tag to be seen again after it is where it was last seen."""
+    poses, is_after, step = steered(chain), chain.seen_from > place, chain.steps.values[place].copy()
+    for row in np.flatnonzero(is_after & np.isin(chain.tracks, chain.tracks[~is_after]))[:1].tolist():
+        last = np.flatnonzero(~is_after & (chain.tracks == chain.tracks[row]))[-1]
+        then, now = chain.group.to_local(poses[place], chain.sighted(poses, np.array([last, row]))[0])
+        step[: chain.group.dim] += then - now
+    return step
 
 
 def lead_ins(path: Path, belief: Belief, forces: Forces) -> Iterator[LeadIn]:

@@ -97,7 +97,8 @@ def _is_borne_out(chain: Chain, points: Floats, hosts: Ints, rows: Ints, known: 
         gaps = np.linalg.norm(near.points - near.points[near.landmarks == pair[0]], axis=1)
         return bool((gaps[near.landmarks == pair[1]] < OTHER_SPOT_M).any())
     # A misreading takes the place of a reading, so two ids in one look are two tags.
-    is_second = np.isin(chain.seen_from[rows], chain.seen_from[chain.tracks == host]).any()
+    readings = chain.seen_from[(chain.tracks == host) & (distances < OTHER_SPOT_M)]
+    is_second = np.isin(chain.seen_from[rows], readings).any()
     return bool(is_second or any(_pair(int(pair[0]), x) in known.marks for x in pair.tolist()))
 
 
