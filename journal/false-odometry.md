@@ -96,3 +96,5 @@ Such path was raw already, and closures pin it. A robot that parks in view of ta
 
 **A regression on the way.** The price of a released step was not scaled by the noise. Where every sigma was stated a third too small, releasing a step gained more than its price, so the
 stretch grew to the whole piece: 73 to 80 true steps of 80 were rejected, and tags were 138 mm off where 30 is right. `test_a_sweep_has_a_row_for_each_case` caught it. The price now has the fit's scale of noise.
+
+[A later change](silent-ties.md) prices a slip along the path as one mistake, and hears closures that show a lift.

@@ -40,8 +40,11 @@ def select_despite_odometry(problem: Problem) -> Selection:
         if noisier and noisier.cost + ANCHOR < min(best.cost, other.cost + rival.price + TIE):
             best = noisier
             break
-        # To leave a frame in two, it must save a whole mistake.
-        if (saved := best.cost - other.cost - rival.price) > CLOSURE * (_frames(other) > _frames(best)):
+        # To leave a frame in two, it must save a whole mistake, and the claims that it failed.
+        may_part = (saved := best.cost - other.cost - rival.price) > CLOSURE and 2 * other.solution.inside[
+            rival.opposed
+        ].sum() > len(rival.opposed)
+        if may_part or (saved > 0 and _frames(other) <= _frames(best)):
             won.append((rival, _runners_up(best, rival) if saved < ANCHOR else []))
             best, problem = other, broken
         else:
