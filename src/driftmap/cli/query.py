@@ -10,7 +10,8 @@ from driftmap.cli.target import Robot, Target, url_of
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 
-CALLS = ("map", "poses", "snapshot", "nearby", "joint", "relative", "measurements", "status", "pulse")
+_OF_A_BELIEF = "map", "pose", "robots", "poses", "snapshot", "nearby", "joint", "relative"
+CALLS = *_OF_A_BELIEF, "measurements", "status", "pulse"
 
 
 def query(

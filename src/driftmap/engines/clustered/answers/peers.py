@@ -23,12 +23,14 @@ from driftmap.outliers.belief import Belief
 
 _KEPT = 3  # States of each life. A state may overtake the term that brings its tags.
 _NUDGE = 1e-5
+_ANY = 2**62
 
 
 class Word(NamedTuple):
     robot: int
     said: Whereabouts
     heard_s: float
+    seq: int  # The last that its owner had shared by then.
 
 
 class Heard:
@@ -61,7 +63,8 @@ class Heard:
                 state = State.from_bytes(body, with_where=True)
                 if state.where and robot != own and name_of(robot, life) not in outcasts:
                     rank = -state.where.pose, -(state.done.measurements if state.done else -1)
-                    found[robot].append((rank, Word(robot, state.where, heard_s)))
+                    word = Word(robot, state.where, heard_s, max(state.marks, default=_ANY))
+                    found[robot].append((rank, word))
         return {
             x: _dated([word for _, word in sorted(some, key=lambda x: x[0])]) for x, some in found.items()
         }
@@ -71,7 +74,7 @@ def _dated(words: list[Word]) -> list[Word]:
     def earliest(word: Word) -> Word:
         alike = [x for x in words if x.said.pose == word.said.pose]
         said = word.said._replace(ticks=min(x.said.ticks for x in alike))
-        return Word(word.robot, said, min(x.heard_s for x in alike))
+        return word._replace(said=said, heard_s=min(x.heard_s for x in alike))
 
     return [*map(earliest, words)]
 
@@ -97,7 +100,7 @@ def last_poses(group: Group, belief: Belief, anonymous: Ints, words: dict[int, l
 
 
 def _hung(group: Group, belief: Belief, anonymous: Ints, word: Word) -> tuple[int, _Hung] | None:
-    said, own = word.said, anonymous[anonymous[:, 0] == word.robot]
+    said, own = word.said, anonymous[(anonymous[:, 0] == word.robot) & (anonymous[:, 1] <= word.seq)]
     if len(said.offset) not in (0, group.dof):
         return None
     private = dict(own[own[:, 2].argsort(), 3:].tolist())
@@ -108,6 +111,9 @@ def _hung(group: Group, belief: Belief, anonymous: Ints, word: Word) -> tuple[in
         return None
     hung = _Hung(word, *(column[0] for column in belief.groups(word.robot, pins, tags)))
     elsewhere = belief.ambiguity(tags[0], belief.origin_of(frame))  # It may have seen a tag's other place.
+    for at in np.flatnonzero(tags[0] < 0).tolist():
+        if said.tags[at] in belief.disputed:
+            elsewhere[at] += belief.ambiguity(said.tags[at : at + 1], belief.origin_of(frame))[0]
     if elsewhere.any():
         hung.covariance[-hung.points.size :, -hung.points.size :] += block_diag(*elsewhere)
     return frame, hung
@@ -129,14 +135,14 @@ def _placed(group: Group, belief: Belief, frame: int, some: Sequence[_Hung]) -> 
     means, slopes = poses[:, 0].copy(), group.difference(poses[:, :1], poses[:, 1:]) / _NUDGE
     means[:, :dim] += hosts
     plain = slopes.mT @ parents @ slopes
-    for covariance, (robot, said, _) in zip(plain, words, strict=True):
+    for covariance, (robot, said, *_) in zip(plain, words, strict=True):
         if said.offset:
             root = wire.root_of(said.sizes, said.skews) / wire.levers_of(group)[:, None]
             covariance += SHARE * covariance + root @ root.T
         covariance *= belief.noisy.get(robot, 1.0) ** 2
     axes = group.along_frame_axes(means)
     wide = belief.widened(means, axes @ (plain + plain.mT) / 2 @ axes.mT, origin, hosts)
-    for (robot, said, heard_s), mean, covariance in zip(words, means, wide, strict=True):
+    for (robot, said, heard_s, _), mean, covariance in zip(words, means, wide, strict=True):
         for doubt in in_stretches(robot, belief, dim):
             covariance += doubt.variances(np.array([said.pose]), mean[None], dof)[0]
         yield LastPose(robot, said.pose, said.t, said.taken_s, heard_s, frame_name(origin), mean, covariance)
