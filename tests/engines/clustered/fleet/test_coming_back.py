@@ -2,9 +2,12 @@
 
 import pytest
 
+from driftmap.audit.auditor import Auditor
+from driftmap.model.source import LinkEvent
+from driftmap.robot.errors import Refusal
 from tests.engines.clustered.fleet.contact import lost
-from tests.engines.clustered.fleet.table import Table
-from tests.engines.clustered.fleet.test_mishaps import located
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_mishaps import closure, located
 
 
 def test_a_robot_on_an_old_disk_catches_up_before_it_answers():
@@ -30,3 +33,45 @@ def test_the_wait_after_a_start_is_short_if_nothing_is_to_come(trouble):
     table.run_for({"none": 2.0, "alone": 1.0, "one way": 3.6}[trouble])
     front = table.robot(0).front
     assert not front.is_listening(table.now_s) and not front.is_fetching_map
+
+
+def wiped_behind_a_thin_link():
+    """Robot 1 has mapped where it is, and robot 2 has far more raw path than the link carries in 5 s."""
+    logs = {0: located(20, 0), 1: located(600, 1), 2: located(6000, 2, reach_m=0.0)}
+    logs[2] += [closure(pose, 2, pose + 1, [0.05, 0, 0]) for pose in range(0, 5900, 20)]
+    links = [LinkEvent(0.0, 0, 1, up=True), LinkEvent(0.0, 1, 2, up=True)]
+    table = Table({robot: renumbered(log) for robot, log in logs.items()}, links).rest()
+    table.set_link(LinkEvent(table.now_s, 0, 1, up=True, kbps=20))
+    table.wipe(0)
+    table.restart(0)
+    return table, table.robot(0).front
+
+
+def test_a_wiped_robot_answers_for_its_surroundings_while_it_fetches_the_rest():
+    table, front = wiped_behind_a_thin_link()
+    table.run_for(1.0)
+    assert not front.may_answer(table.now_s, of_whole_map=False)
+    table.run_for(3.5)
+    assert front.may_answer(table.now_s, of_whole_map=False)
+    assert table.engine(0).landmarks_from(0, 1000.0).ids.tolist() == table.engine(1).landmarks().ids.tolist()
+    own = Auditor(table.logs.get).examine(table.snapshot(0))
+    assert own.compared and own.near and 1 <= own.smallest_ratio <= own.median_ratio < 1.1
+    with pytest.raises(Refusal, match="fetching the map"):
+        front.may_answer(table.now_s, of_whole_map=True)
+
+
+def test_once_it_has_given_the_map_it_never_refuses_it():
+    table, front = wiped_behind_a_thin_link()
+    table.run_for(1.5)
+    assert front.is_fetching_map
+    table.pause(1)
+    while front.is_fetching_map:
+        table.run_for(0.1)
+    assert front.exchange.homecoming() == "interrupted" and front.may_answer(table.now_s, of_whole_map=True)
+    table.resume(1)
+    stages = set()
+    for _ in range(100):
+        table.run_for(0.1)
+        if front.may_answer(table.now_s, of_whole_map=True):
+            stages.add(front.exchange.homecoming())
+    assert "fetching" in stages
