@@ -36,13 +36,54 @@ def values(rows: Ints, landmarks: Ints, points: Floats) -> Floats:
     return evaluate(indexed(rows, landmarks), np.ascontiguousarray(points), points.shape[1])[0]
 
 
-def linearised(rows: Ints, landmarks: Ints, points: Floats) -> tuple[Floats, Floats]:
-    """The values, and their dense Jacobian by the flattened points."""
+def linearised(
+    rows: Ints, landmarks: Ints, points: Floats, up: Floats | None = None
+) -> tuple[Floats, Floats]:
+    """The values, and their dense Jacobian by the flattened points. Vertical rows add `up` to those."""
     at, (row, corner) = indexed(rows, landmarks), np.nonzero(named(rows))
     value, slopes = evaluate(at, np.ascontiguousarray(points), points.shape[1])
+    if up is not None:
+        some = np.flatnonzero(is_vertical(rows))
+        value[some], slopes[some] = vertical(at[some], points, up)
+        at[some, at[some, 0] + 2], points = len(points), np.vstack([points, up])
     jacobian = np.zeros((len(rows), *points.shape))
     np.add.at(jacobian, (row, at[row, corner + 1]), slopes[row, corner])
     return value, jacobian.reshape(len(rows), points.size)
+
+
+def is_vertical(rows: Ints) -> Bools:
+    kinds = rows[:, 0]
+    return ((kinds == _ANGLE) & (rows[:, 3] == rows[:, 1])) | (
+        (kinds == _TORSION) & (rows[:, 4] == rows[:, 1])
+    )
+
+
+def vertical(rows: Ints, points: Floats, ups: Floats) -> tuple[Floats, Floats]:
+    """`evaluate` for vertical rows. The derivative by the last point is that by the direction up."""
+    count, last = np.arange(len(rows)), rows[:, 0] + 1
+    corners = points[rows[:, 1:], :3]
+    corners -= corners[:, :1].copy()
+    corners[count, last] = ups
+    value, slopes = evaluate(
+        np.column_stack([rows[:, 0], 4 * count[:, None] + np.arange(4)]), corners.reshape(-1, 3), 3
+    )
+    slopes[:, 0] += slopes[count, last]
+    return value, slopes
+
+
+def ups_of(rows: Ints, value: Floats, points: Floats) -> tuple[Ints, Floats]:
+    """Of `indexed` vertical rows: the torsions whose edge has an angle too, and where each pair has up."""
+    names = list(map(tuple, rows[:, :3].tolist()))
+    place = {name: n for n, name in enumerate(names)}
+    found = [(n, place.get((_ANGLE, *name[1:]), -1)) for n, name in enumerate(names) if name[0] == _TORSION]
+    torsions, angles = np.array([pair for pair in found if pair[1] >= 0], dtype=np.int64).reshape(-1, 2).T
+    a, b, c = points[rows[torsions, 1:4].T, :3]
+    along, normal = (
+        x / (np.linalg.norm(x, axis=1, keepdims=True) + TINY) for x in (b - a, np.cross(b - a, c - a))
+    )
+    twist, angle = value[torsions, None], value[angles, None]
+    side = np.cos(twist) * np.cross(normal, along) + np.sin(twist) * normal
+    return torsions, np.cos(angle) * along + np.sin(angle) * side
 
 
 def difference(rows: Ints, value: Floats, nominal: Floats) -> Floats:

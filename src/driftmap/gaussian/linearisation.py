@@ -14,7 +14,9 @@ from driftmap.gaussian.blocks import Vector, applied, crossing, load, transposed
 from driftmap.gaussian.cholesky import Sparse
 from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.problem import Numbers, Problem
+from driftmap.gaussian.ragged import owners
 from driftmap.gaussian.table import Row
+from driftmap.gaussian.verticals import Verticals
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # A factor's higher orders are exact up to this cost, plus this share of the quadratic's.
@@ -49,10 +51,12 @@ class Lineariser:
         self.nominal = np.append(np.zeros(first), product.nominal)
         self._vector = np.append(-problem.pull, product.vector)  # Roots and targets give the rest of η.
         ends, nodes = problem.coordinate_end, np.zeros((len(self._vector), dim + 1), dtype=np.int64)
-        claims = problem.end_claim[ends]
-        nodes[:first, 0], nodes[:first, 1] = problem.end_node[ends], problem.anchor[claims]
+        claims = owners(problem.numbers.coordinate_start)
+        nodes[:first, 0], nodes[:first, 1] = np.append(problem.end_node, 0)[ends], problem.anchor[claims]
         nodes[first:] = self.rows[:, 1 : dim + 2]
-        stranded = problem.borrowed[ends] & (frames[nodes[:first, 0]] != frames[nodes[:first, 1]])
+        stranded = np.append(problem.borrowed, False)[ends] & (
+            frames[nodes[:first, 0]] != frames[nodes[:first, 1]]
+        )
         self._stranded = np.flatnonzero(stranded)
         self.used = np.append(inside[claims] & ~stranded, np.ones(len(self.rows), dtype=bool))
         # Each coordinate of a landmark in a pose's frame: its row, the landmark, the pose and the axis.
@@ -71,6 +75,10 @@ class Lineariser:
                 nodes[posed, 0] < problem.pose_count, 2 * nodes[posed, 0] + 1, 0
             )
             self.triples[posed, 3] = 2 * nodes[posed, 1] + 1
+        self.verticals = Verticals(problem, inside, frames, product) if problem.spare_plumbs else None
+        if self.verticals:
+            self.verticals.wire(self.triples)
+            self.nominal[:first][ends < 0] = problem.ups.ravel()
 
     def at(self, values: Floats, higher_orders: bool = True) -> Linearisation:
         problem, dim, first = self.problem, self.problem.group.dim, self.problem.first_row
@@ -80,6 +88,8 @@ class Lineariser:
         coordinates.fill(self.rows, values, dim, d[first:], jacobian[first:])
         _view(self._views, values, rotations, d, jacobian)
         self._poses_and_polars(values, d, jacobian)
+        if self.verticals:
+            self.verticals.fill(values, rotations.reshape(-1, 3, 3), d, jacobian)
         _from_nominal(self.rows, self.nominal, d)
         d[self._stranded] = jacobian[self._stranded] = 0.0
         return self._loaded(values, rotations, d, jacobian, higher_orders)

@@ -10,9 +10,14 @@ from driftmap.model.arrays import Floats, Ints
 PoseKey = tuple[int, int]  # Robot, pose id. A landmark's key is its plain id.
 
 
+def with_up(points: Floats, up: Floats | None) -> Floats:
+    """The points, and then the direction up if there is one. It turns as they do, but doesn't shift."""
+    return points if up is None else np.vstack([points, up])
+
+
 @dataclass(frozen=True, slots=True, eq=False)
 class Gaussian:
-    """Information form, about a shape: cost = ½ δᵀ Λ δ − ηᵀ δ, where δ moves the points, and then any pins.
+    """Information form, about a shape: cost = ½ δᵀ Λ δ − ηᵀ δ, where δ moves the points, `up` and any pins.
 
     They are in any one frame, and no rigid motion of them all changes the cost. A pin's δ is in its tangent.
     """
@@ -22,6 +27,11 @@ class Gaussian:
     information: Floats | None  # Λ. None for a message with η alone.
     vector: Floats  # η
     pins: Mapping[PoseKey, Floats] = field(default_factory=dict)
+    up: Floats | None = field(default=None, kw_only=True)  # The vertical in that frame, if it has tilts.
+
+    @property
+    def shape(self) -> Floats:
+        return with_up(self.points, self.up)
 
     @staticmethod
     def product(messages: Sequence["Gaussian"]) -> "Gaussian":
@@ -29,31 +39,38 @@ class Gaussian:
         landmarks = np.unique(np.concatenate([message.landmarks for message in messages]))
         pins, dim = {key: pose for m in messages for key, pose in m.pins.items()}, messages[0].points.shape[1]
         points, dof = np.empty((len(landmarks), dim)), dim * (dim + 1) // 2
-        size = points.size + dof * len(pins)
+        up = next((message.up for message in messages if message.up is not None), None)
+        size = (width := with_up(points, up).size) + dof * len(pins)
         information, vector, columns = np.zeros((size, size)), np.zeros(size), np.arange(size)
-        of_pins = dict(zip(pins, columns[points.size :].reshape(-1, dof), strict=True))
+        of_pins = dict(zip(pins, columns[width:].reshape(-1, dof), strict=True))
         for message in messages:
             places = np.searchsorted(landmarks, message.landmarks)
             at = columns[: points.size].reshape(points.shape)[places].ravel()
-            at = np.concatenate([at, *(of_pins[key] for key in message.pins)])
+            of_up = columns[points.size : 0 if message.up is None else width]
+            at = np.concatenate([at, of_up, *(of_pins[key] for key in message.pins)])
             points[places] = message.points
             vector[at] += message.vector
             information[at[:, None], at] += 0.0 if message.information is None else message.information
-        return Gaussian(landmarks, points, information, vector, pins)
+        return Gaussian(landmarks, points, information, vector, pins, up=up)
 
     def reciprocal(self) -> "Gaussian":
         """The message that takes this one out of a product."""
         information = None if self.information is None else -self.information
         return replace(self, information=information, vector=-self.vector)
 
-    def marginal(self, landmarks: Ints) -> "Gaussian":
+    def marginal(self, landmarks: Ints, keeps_up: bool = False) -> "Gaussian":
         """Eliminates the others, o: Λ = Λkk − Λko Λoo⁺ Λok, η = ηk − Λko Λoo⁺ ηo."""
         assert self.information is not None and not self.pins
         kept = np.isin(self.landmarks, landmarks)
-        k, o = (np.flatnonzero(np.repeat(which, self.points.shape[1])) for which in (kept, ~kept))
+        stays = kept if self.up is None else np.append(kept, keeps_up)
+        k, o = (np.flatnonzero(np.repeat(which, self.points.shape[1])) for which in (stays, ~stays))
         across = self.information[np.ix_(k, o)]
         gain = across @ np.linalg.pinv(self.information[np.ix_(o, o)], hermitian=True, rcond=1e-12)
         information = self.information[np.ix_(k, k)] - gain @ across.T
         return Gaussian(
-            self.landmarks[kept], self.points[kept], information, self.vector[k] - gain @ self.vector[o]
+            self.landmarks[kept],
+            self.points[kept],
+            information,
+            self.vector[k] - gain @ self.vector[o],
+            up=self.up if keeps_up else None,
         )

@@ -19,6 +19,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.gaussian.cholesky import Sparse
+from driftmap.gaussian.coordinates import is_vertical
 from driftmap.gaussian.factor import MINE, Claim, Factor, Key, Kind, PoseKey
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.ragged import found, ints, joined, owners, runs, spans, starts_of
@@ -116,7 +117,8 @@ class Problem:
         seen = np.flatnonzero(kinds == Row.SEEN.value)
         seers: list[PoseKey] = list(zip(*rows[seen, 2:4].T.tolist(), strict=True))
         anchors, poses = [f.anchor for f in factors], list(chain.from_iterable([f.poses for f in factors]))
-        real = [MINE, *sorted({*anchors, *poses, *seers} - {MINE})]
+        plumbs = [(MINE[0], node) for node in self._find_verticals(factors, rows)]
+        real = [MINE, *plumbs, *sorted({*anchors, *poses, *seers} - {MINE})]
         factor_ids = ints(chain.from_iterable([f.landmarks for f in factors]))
         ids, landmarks = np.unique(np.append(factor_ids, table_ids), return_inverse=True)
         self.pose_count, self.node_count = len(real) + len(bodies), len(real) + len(bodies) + len(ids)
@@ -155,8 +157,32 @@ class Problem:
 
         # The factors' coordinates come first, and then the tables' rows.
         self.end_coordinate = starts_of(np.where(whole_pose, group.dof, group.dim) * of_factor)
-        self.first_row, self.coordinate_end = int(self.end_coordinate[-1]), owners(self.end_coordinate)
+        self._coordinate_start, self.coordinate_end = (
+            self.end_coordinate[self.end_start],
+            owners(self.end_coordinate),
+        )
+        if len(self.ups):  # Those of up follow their claim's ends', and have the end -1.
+            at, before = self._coordinate_start[1:][self.has_up], 3 * starts_of(self.has_up)
+            self.coordinate_end = np.insert(self.coordinate_end, at.repeat(3), -1)
+            self.end_coordinate += before[np.append(self.end_claim, -1)]
+            self._coordinate_start += before
+        self.first_row = len(self.coordinate_end)
+        made_up = (x.factor for x in self.claims if x.has_mine_axes) if plumbs else ()
+        self.mine_axes = [node(factor.poses[0]) for factor in made_up if factor]
         return kinds, row_ends, seen_from
+
+    def _find_verticals(self, factors: list[Factor], rows: Ints) -> range:
+        """Each claim that has any may be in a frame of its own, so it gets a spare node. See `verticals`."""
+        self.has_up, self.is_vertical = np.zeros(len(self.claims), bool), np.zeros(len(rows), bool)
+        self.ups: Floats = np.empty((0, 3))
+        self.spare_plumbs = range(0)
+        if self.group.dim == 3:
+            self.has_up[~self.is_table] = [f.up is not None for f in factors]
+            self.ups = joined(f.up for f in factors if f.up is not None).reshape(-1, 3)
+            self.is_vertical = is_vertical(rows)
+            tables = np.count_nonzero(np.diff(starts_of(self.is_vertical)[self.row_start]))
+            self.spare_plumbs = range(1, 1 + len(self.ups) + tables)
+        return self.spare_plumbs
 
     def _read(self, factors: list[Factor]) -> None:
         def starts(sizes: list[int]) -> Ints:
@@ -168,7 +194,7 @@ class Problem:
             sizes = [0 if array is None else array.size for array in arrays]
             return starts(sizes), joined(array for array in arrays if array is not None)
 
-        coordinate_start = self.end_coordinate[self.end_start]
+        coordinate_start = self._coordinate_start
         row_start, widths = starts([len(f.target) for f in factors]), np.diff(coordinate_start)
         self.claim_rows = np.diff(row_start)  # Of a whitened residual, which only a factor has.
         self.numbers = numbers = Numbers(

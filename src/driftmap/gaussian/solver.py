@@ -57,9 +57,11 @@ def solve(
     The result never costs more than the start. Raises `UnsoundClaimError` if there is no least cost.
     """
     lineariser = Lineariser(problem, inside, frames)
-    free = _free(problem, values, frames)
+    values, free = np.array(values, dtype=float), _free(problem, values, frames)
+    if lineariser.verticals:
+        lineariser.verticals.start(values, free.reshape(len(values), -1))
     pattern, plan = analyse(lineariser.triples, lineariser.used, lineariser.information, free)
-    return _Search(lineariser, pattern, plan, max_steps).run(np.array(values, dtype=float), tolerance_m)
+    return _Search(lineariser, pattern, plan, max_steps).run(values, tolerance_m)
 
 
 def _free(problem: Problem, values: Floats, frames: Ints) -> Bools:
@@ -84,8 +86,8 @@ class _Search:
     def __init__(self, lineariser: Lineariser, pattern: cholesky.Pattern, plan: Plan, max_steps: int) -> None:
         self.lineariser, self.problem, self.pattern = lineariser, lineariser.problem, pattern
         self.plan, self.steps_left, self.damping = plan, max_steps, 1e-6
-        poses = pattern.column[:: self.problem.group.dof // 3][: self.problem.pose_count]
-        self.poses = np.flatnonzero(poses >= 0)
+        poses = pattern.column.reshape(-1, self.problem.group.dof // 3)[: self.problem.pose_count]
+        self.poses = np.flatnonzero((poses[:, 0] >= 0) | (poses[:, -1] >= 0))
         self.lower = np.empty((len(pattern.rows), 9))
         self.sigma = Covariance(pattern, self.lower)
         self.point: Linearisation  # The lowest so far. Each is megabytes, so no caller keeps an older one.

@@ -5,6 +5,9 @@
 
 Rows are named by landmark ids, so two tables add where their rows have the same name. Rows may be redundant,
 and a row may have η alone.
+
+Tilts add *vertical* rows, which only a shift or a yaw leaves unchanged. Such a row is an angle or a torsion
+whose last landmark is its first again, and stands for a point straight above that one.
 """
 
 from dataclasses import dataclass

@@ -22,7 +22,7 @@ class Tables(NamedTuple):
     """Arrays by row."""
 
     kind: Ints
-    ends: Ints  # (rows, dim + 1), padded with -1.
+    ends: Ints  # (rows, dim + 1), padded with -1. Up is no end, and is node 0 in a product's rows.
     seen: Ints  # For a SEEN row: 3 · the pose's node + the axis.
     nominal: Floats
     vector: Floats
@@ -54,6 +54,8 @@ def table_ends(
             place_of[_bucket(place_of, ids, done, ids[done + place])] = place
         for row in range(first_row, first_row + heights[table]):
             for corner in range(1 if rows[row, 0] == _SEEN else min(rows[row, 0] + 2, width)):
+                if corner > 1 and rows[row, corner + 1] == rows[row, 1]:  # It stands for up.
+                    continue
                 bucket = _bucket(place_of, ids, done, rows[row, corner + 1])
                 if place_of[bucket] < 0:
                     place_of[bucket], ids[done + count], count = count, rows[row, corner + 1], count + 1

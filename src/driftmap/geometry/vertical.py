@@ -4,6 +4,7 @@ For Rz(yaw) Ry(pitch) Rx(roll), that *up* is (−sin pitch, sin roll cos pitch, 
 """
 
 import numpy as np
+from scipy.spatial.transform import Rotation
 
 from driftmap.geometry.group import TINY, matrix_of, vector_of, wrapped
 from driftmap.model.arrays import Floats
@@ -41,3 +42,8 @@ def level_axes(up: Floats) -> Floats:
     side = np.cross(up, np.eye(3)[np.abs(up).argmin(axis=-1)])
     side /= np.linalg.norm(side, axis=-1, keepdims=True)
     return np.stack([np.cross(side, up), side, up], axis=-1)
+
+
+def turn_between(one: Floats, other: Floats) -> Floats:
+    """The least rotation that takes one direction to the other."""
+    return np.asarray(Rotation.align_vectors(other, one)[0].as_matrix())

@@ -40,7 +40,7 @@ class Axle(NamedTuple):
     def claims(self, group: Group, holds_roll: bool) -> list[Claim]:
         """Surveys that are exactly in line leave the roll so free that a solve may wander."""
         tie = loose_tie(group, self.origin, self.pose, self.start, HELD_RAD if holds_roll else _FREE)
-        return [tie, *self.surveys, *self.priors]
+        return [replace(tie, has_mine_axes=True), *self.surveys, *self.priors]
 
     def refuted(self, selection: Selection) -> list[Claim]:
         """Those that have failed there. It is all of a kind, unless most have passed."""

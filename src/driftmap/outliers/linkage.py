@@ -145,7 +145,8 @@ def _solved(
             seen[own] -= axle.centre if axle else points[own].mean(axis=0)
             starts[pose] = frame, fitted(group, inliers.values[None, nodes[own], :dim], seen[None, own])[0]
             if not axle:
-                ties.append(loose_tie(group, keys.poses[frame], pose, starts[pose][1], turn_rad))
+                tie = loose_tie(group, keys.poses[frame], pose, starts[pose][1], turn_rad)
+                ties.append(replace(tie, has_mine_axes=frames[0] == 0))
             for at in own.tolist():
                 poses[at] = pose
         for first, *others in (np.sort(alike).tolist() for alike in batches(ids)):

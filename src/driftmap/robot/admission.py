@@ -264,8 +264,6 @@ class Admitted:
             try:
                 if isinstance(measurement, Tilt) and self.dimension == 2:
                     raise InputError("a tilt is for 3D only, and this robot's earlier values are 2D")
-                if isinstance(measurement, Tilt):
-                    raise InputError("the engine does not use tilts yet")
                 self._admit_dimension(dimension_of(measurement))
                 self._admit_poses(measurement)
             except InputError as error:

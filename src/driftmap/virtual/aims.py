@@ -10,7 +10,7 @@ from driftmap.model.measurements import Survey
 from driftmap.virtual.schedule import Episode, schedule_for
 from driftmap.virtual.trial import OVERTIME_S, Case, case_for
 from driftmap.virtual.twists import CheckSurvey, DeadOdometry, NewDrive, Park, Twists
-from driftmap.virtual.worlds import WORLDS, Settings, World, world_for
+from driftmap.virtual.worlds import WORLDS, Settings, World, tilted, world_for
 
 _DISKS: tuple[Literal["empty", "stopped", "running"], ...] = "empty", "empty", "stopped", "running"
 
@@ -183,6 +183,12 @@ def _small_mine(draw: random.Random, robots: int, duration_s: float) -> Settings
     }
 
 
+def tilts(seed: int) -> Case:
+    """Any kind of mine and of fault, but in 3D and with tilts."""
+    case = case_for(seed)
+    return Case(tilted(case.world), case.episodes)
+
+
 AIMS: dict[str, Callable[[int], Case]] = {
     "any": case_for,
     "second-lives": second_lives,
@@ -193,4 +199,5 @@ AIMS: dict[str, Callable[[int], Case]] = {
     "stations": stations,
     "check-surveys": check_surveys,
     "dead-odometry": dead_odometry,
+    "tilts": tilts,
 }

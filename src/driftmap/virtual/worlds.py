@@ -80,6 +80,21 @@ def twisted(world: World) -> World:
     return replace(world, settings=world.settings | misread, twists=twists)
 
 
+def tilted(world: World) -> World:
+    """In 3D, with inclinometers on most robots or all."""
+    draw = random.Random(f"tilts {world.seed}")
+    settings: Settings = {
+        "dimension": 3,
+        "rates.tilts_per_s": draw.choice([0.3, 1, 1, 5]),
+        "rates.inclinometers": draw.choice([0.6, 1.0]),
+        "noise.tilt_rad": draw.choice([0.003, 0.01]),
+        "outliers.tilts": draw.choice([0.0, 0.0, 0.05]),
+    }
+    if "mine.origin" in world.settings:
+        settings["mine.origin"] = [512_000.0, 7_200_000.0, -900.0]
+    return replace(world, settings=world.settings | settings)
+
+
 def _short(draw: random.Random) -> tuple[int, Settings]:
     robots = draw.choice([2, 3, 3, 4, 5])
     return robots, {

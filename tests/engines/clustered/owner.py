@@ -19,7 +19,7 @@ NO_RANGES = np.empty((0, 2), dtype=np.int64)
 
 
 class Nowhere:
-    def near(self, landmarks):
+    def near(self, landmarks, keeps_up=False):
         return None
 
     def holds(self, landmarks):

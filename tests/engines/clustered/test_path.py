@@ -17,7 +17,7 @@ DIMS = pytest.mark.parametrize("dim", [2, 3])
 
 
 class Elsewhere(Nowhere):
-    def near(self, landmarks):
+    def near(self, landmarks, keeps_up=False):
         raise AssertionError("the sums have changed since, so nothing may depend on them")
 
 

@@ -4,10 +4,11 @@ from scipy.spatial.distance import pdist
 
 from driftmap.engines.clustered.sums.coarsening import grown
 from driftmap.engines.clustered.sums.layout import laid_out
-from driftmap.engines.clustered.sums.restating import share_of, tree_rows
+from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.tables import WholeTable
+from driftmap.engines.clustered.wire.trees import tree_rows
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.message import Gaussian

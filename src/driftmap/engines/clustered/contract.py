@@ -102,10 +102,10 @@ class Statement:
 class Surroundings(Protocol):
     """What the sums held now say about a few landmarks. It costs no solve of the map."""
 
-    def near(self, landmarks: Ints) -> Gaussian | None:
+    def near(self, landmarks: Ints, keeps_up: bool = False) -> Gaussian | None:
         """The local shape and its information, over those of the landmarks that one place holds rigidly.
 
-        None if that is fewer than a frame needs.
+        None if that is fewer than a frame needs. With `keeps_up` it says which way is up too, if tilts do.
         """
 
     def holds(self, landmarks: Ints) -> Bools:

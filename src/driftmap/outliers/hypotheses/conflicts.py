@@ -68,7 +68,8 @@ class OtherAnswers:
             some = _spread(len(strained.claims), MOST_STRAINED)
             claims = strained.claims[some]
             rows = solution.problem.claim_rows[claims].tolist()
-            columns = (own[:count, None] for own, count in zip(strained.gives[some], rows, strict=True))
+            padded = np.pad(strained.gives[some], ((0, 0), (0, max(rows, default=0))))
+            columns = (own[:count, None] for own, count in zip(padded, rows, strict=True))
             self._forces.append((solution.whitened(claims)[0].T, block_diag(*columns)))
         if len(lost := solution.lost):  # Σ has a spring there, but what hangs from it could be anywhere.
             at = np.ones(len(lost)), (lost, np.arange(len(lost)))

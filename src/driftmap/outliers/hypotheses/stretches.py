@@ -14,7 +14,7 @@ from scipy.spatial import KDTree
 
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.ragged import batches, ints
+from driftmap.gaussian.ragged import batches, ints, starts_of
 from driftmap.gaussian.solution import Solution
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -78,12 +78,13 @@ def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
     """Each of those stretches, giving way as the opposed claims need: as it best can, and by a shift."""
     dim, dof = solution.problem.group.dim, solution.problem.group.dof
     jacobian, residual = solution.whitened(opposed)
-    effects = solution.sigma.between(jacobian, solution.whitened(series)[0])
+    rows = starts_of(solution.problem.claim_rows[series])[:-1, None] + np.arange(dof)
+    effects = solution.sigma.between(jacobian, solution.whitened(series)[0])[:, rows.ravel()]
     effects = effects.reshape(len(residual), len(series), dof).transpose(1, 0, 2)
     effects[np.abs(effects).max(axis=(1, 2)) < _NO_EFFECT] = 0
     shifts = roots_of(solution, series)[:, :, :dim]
     best, shifted = np.linalg.pinv(effects, rcond=1e-9), shifts @ np.linalg.pinv(effects @ shifts, rcond=1e-9)
-    held, found = solution.predicted(series[:, None]), []
+    held, found = solution.predicted(series[:, None])[:, :dof, :dof], []
     for gives in -best @ residual, -shifted @ residual:
         # One that a loop holds would strain that loop by more than the opposed claims could save.
         moves = times(held, gives)
@@ -101,8 +102,12 @@ def errors_of(solution: Solution, doubted: Strained) -> Iterator[tuple[Claim, Fl
 
 
 def roots_of(solution: Solution, stretches: Ints) -> Floats:
-    numbers, dof = solution.problem.numbers, solution.problem.group.dof
-    return numbers.root[numbers.root_start[stretches, None] + np.arange(dof * dof)].reshape(-1, dof, dof)
+    """Over the last pose. Any rows that tilts add come after those, and don't name it."""
+    numbers, axes = solution.problem.numbers, np.arange(solution.problem.group.dof)
+    widths = np.diff(numbers.coordinate_start)[stretches, None, None]
+    return numbers.root.take(
+        np.asarray(numbers.root_start[stretches, None, None] + widths * axes[:, None] + axes, np.int64)
+    )
 
 
 def _slips(growth: Growth, stretches: Ints) -> Floats:

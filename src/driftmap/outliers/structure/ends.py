@@ -87,7 +87,7 @@ class Ends:
     def _information(self) -> Floats:
         problem, count = self.problem, len(self.anchor)
         total = (
-            np.bincount(problem.coordinate_end, diagonal(problem.factor_information), count)
+            np.bincount(problem.coordinate_end + 1, diagonal(problem.factor_information), count + 1)[1:]
             + UNKNOWN_SIGMA**-2
         )
         stiffness = problem.group.dim * diagonal(problem.tables.upper)[self.lengths]
@@ -125,6 +125,7 @@ def _against_a_move(table: Table, body: Body, landmark: int) -> float:
     """The trace of the Λ on that landmark, while the rest of the body stays."""
     ids, is_named = table.rows[:, 1:], coordinates.named(table.rows)
     is_inside = (np.isin(ids, body.landmarks) | ~is_named).all(axis=1) & (table.rows[:, 0] != Row.SEEN)
+    is_inside &= ~coordinates.is_vertical(table.rows)
     rows = np.flatnonzero(is_inside & ((ids == landmark) & is_named).any(axis=1))
     jacobian = coordinates.linearised(table.rows[rows], body.landmarks, body.points)[1]
     slopes = np.zeros((len(table.rows), body.points.shape[1]))

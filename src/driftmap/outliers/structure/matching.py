@@ -39,7 +39,7 @@ class Simplices(NamedTuple):
         """A body is true to shape only between near landmarks, so a sum's simplices are its table's rows."""
         problem, dim = ends.problem, ends.problem.group.dim
         listed = ends.edges if dim == 2 else problem.tables.ends[problem.tables.kind == Row.ANGLE.value, :dim]
-        listed = listed.compress(chosen[listed] @ np.ones(dim) == dim, axis=0)
+        listed = listed.compress(np.append(chosen, False)[listed] @ np.ones(dim) == dim, axis=0)
         seen = problem.point_ends[chosen[problem.point_ends]]
         seen = seen[np.argsort(problem.end_claim[seen] * problem.node_count + problem.end_node[seen])]
         _, starts, counts = np.unique(problem.end_claim[seen], return_index=True, return_counts=True)

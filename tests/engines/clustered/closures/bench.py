@@ -47,7 +47,7 @@ class SummedPath:
 
 
 class NoSums:
-    def near(self, landmarks):
+    def near(self, landmarks, keeps_up=False):
         return None
 
 

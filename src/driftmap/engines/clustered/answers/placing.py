@@ -31,7 +31,7 @@ _NEAR_M, _MOST_ERROR_M, _MOST_ERROR_RAD = 1.0, 0.001, 0.0001
 
 def unpacked(group: Group, segments: Sequence[Segment]) -> tuple[Records, Records]:
     """The heads and rows of segments with equally many pins and landmarks."""
-    shape = group, segments[0].pins, segments[0].landmarks
+    shape = segments[0].shape(group)
     heads = np.frombuffer(b"".join([segment.head for segment in segments]), head_type(*shape))
     return heads, np.frombuffer(b"".join([segment.rows for segment in segments]), row_type(*shape))
 
@@ -52,6 +52,7 @@ class Placed:
     rows: Records
     pins: Floats  # As believed, by segment.
     points: Floats
+    plumbs: Floats | None = None  # With tilts: a pose whose z axis is up, which is the last variable.
 
     @cached_property
     def owners(self) -> Ints:
@@ -61,13 +62,18 @@ class Placed:
     @cached_property
     def _origins(self) -> Floats:
         return origins_of(
-            self.group, (self.heads["pin_values"], self.heads["points"]), (self.pins, self.points)
+            self.group,
+            (self.heads["pin_values"], self.heads["points"][:, : self.points.shape[1]]),
+            (self.pins, self.points),
         )
 
     @cached_property
     def _offsets(self) -> Floats:
         group, origins = self.group, self._origins[:, None]
-        offsets = (group.to_local(origins, self.points) - self.heads["points"]).reshape(len(origins), -1)
+        seen = group.to_local(origins, self.points)
+        if self.plumbs is not None:
+            seen = np.hstack([seen, group.rotation(group.between(origins, self.plumbs[:, None]))[..., 2]])
+        offsets = (seen - self.heads["points"]).reshape(len(origins), -1)
         if self.pins.shape[1] < 2:
             return offsets
         second = group.difference(
@@ -91,8 +97,9 @@ class Placed:
     def _errors(self) -> Floats:
         """Bounds on what the sightings' curvature does to each segment's probed poses."""
         probes, first = self.heads["probes"], self.group.dof * (self.pins.shape[1] == 2)
-        bows = (self._offsets[:, first:].reshape(self.points.shape) ** 2).sum(axis=2) / (2 * _NEAR_M)
-        gains = np.linalg.norm(probes[..., first:].reshape(*probes.shape[:3], *self.points.shape[1:]), axis=4)
+        shape = self.heads["points"].shape
+        bows = (self._offsets[:, first:].reshape(shape) ** 2).sum(axis=2) / (2 * _NEAR_M)
+        gains = np.linalg.norm(probes[..., first:].reshape(*probes.shape[:3], *shape[1:]), axis=4)
         return times(gains, bows[:, None])
 
     @cached_property
@@ -126,7 +133,15 @@ class Placed:
             of_pins = group.adjoint(group.inverse(centred)).reshape(count, -1, dof)
             by_first = group.adjoint(centred[:, 0])
         levers = np.ascontiguousarray(self.points - self._centres[:, None])
-        return carrying.partings(of_pins, by_first, levers, motion.rotations_of(self._origins))
+        turns = motion.rotations_of(self._origins)
+        parting = carrying.partings(of_pins, by_first, levers, turns)
+        if self.plumbs is None:
+            return parting
+        axes, parting = group.rotation(self.plumbs), np.pad(parting, ((0, 0), (0, 3), (0, dof)))
+        for_turn = turns.mT @ np.cross(axes[:, None, :, 2], np.eye(3))
+        parting[:, -3:] = -for_turn @ parting[:, 3:dof]
+        parting[:, -3:, -3:] = for_turn @ axes
+        return parting
 
     def _levers(self) -> Floats:
         return self.means[:, : self.group.dim] - self._centres.take(self.owners, axis=0)

@@ -7,10 +7,11 @@ import numpy as np
 
 from driftmap.engines.clustered.answers.placing import origins_of
 from driftmap.engines.clustered.chain import motion
-from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.chain import NO_TILTS, Chain
 from driftmap.engines.clustered.chain.window import Window, grown
 from driftmap.engines.clustered.path.segments import Linear, Segments
-from driftmap.gaussian.factor import PoseKey
+from driftmap.gaussian.factor import MINE, PoseKey
+from driftmap.gaussian.message import with_up
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.belief import Belief
 
@@ -52,6 +53,9 @@ class Refitter:
         stated = window.means[window.poses.searchsorted(window.pins)][None], window.points[is_held][None]
         origin, goal = origins_of(group, stated, (pins[None], points[None]))[0], window.points.copy()
         goal[is_held] = group.to_local(origin, points)
+        if window.up is not None:
+            plumb = self.belief.poses([self.belief.plumb_of(frame)])[0]
+            goal = with_up(goal, group.rotation(group.between(origin, plumb))[:, 2])
         end = group.between(origin, pins[-1]) if window.last_pinned else None
         settled = window.settled.fit.settled_at(goal, end, window.first_pinned, tolerance_m=1e-3)
         return Refit(start, frame, *_freed(replace(window, settled=settled), int((~is_held).sum())))
@@ -74,6 +78,8 @@ class Refitter:
         if frame is not None:
             ids, tracks = np.unique(landmarks, return_inverse=True)
             landmarks = np.where(belief.holds_in(ids, frame)[tracks], landmarks, _FREE + tracks)
+            if belief.plumb_of(frame) == MINE != frame:  # Its tilts are in a piece that the belief lacks.
+                chain = chain.tilted(NO_TILTS)
         return frame, replace(chain, sightings=replace(seen, landmarks=landmarks))
 
 
@@ -94,4 +100,4 @@ def _freed(window: Window, count: int) -> tuple[Linear, Floats]:
         linear.gains[:, :, ~is_free[:-1]] + follows[..., :-1],
         linear.spreads + shared @ shared.mT,
     )
-    return Linear(window, window.landmarks[count:], window.points[count:], means, gains, spreads), shared
+    return Linear(window, window.landmarks[count:], linear.points[count:], means, gains, spreads), shared

@@ -1,4 +1,4 @@
-"""Consecutive poses with their odometry and sightings, as arrays."""
+"""Consecutive poses with their odometry, sightings and tilts, as arrays."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -10,7 +10,7 @@ import numpy as np
 
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.model.measurements import Noisy, Odometry, Sighting
+from driftmap.model.measurements import Noisy, Odometry, Sighting, Tilt
 
 
 def noise_roots(measurements: Sequence[Noisy], size: int) -> Floats:
@@ -78,6 +78,30 @@ class Sightings(_Table):
 
 
 @dataclass(frozen=True, eq=False)
+class Tilts(_Table):
+    """In order of pose, then of `seq`."""
+
+    poses: Ints
+
+    @classmethod
+    def build(cls, tilts: Sequence[Tilt]) -> "Tilts":
+        seqs, poses = np.array([(m.seq, m.pose) for m in tilts], dtype=np.int64).reshape(-1, 2).T.copy()
+        return cls(seqs, _table([m.value for m in tilts], 2), noise_roots(tilts, 2), poses).in_order()
+
+    def in_order(self) -> "Tilts":
+        return self[np.argsort(self.poses, kind="stable")]
+
+    def within(self, first: int, last: int) -> "Tilts":
+        """Of the poses with those ids."""
+        if not len(self):
+            return self
+        return self[self.poses.searchsorted(first) : self.poses.searchsorted(last, side="right")]
+
+
+NO_TILTS = Tilts.build([])
+
+
+@dataclass(frozen=True, eq=False)
 class Chain:
     """A pose's place is its index in `poses`."""
 
@@ -85,6 +109,7 @@ class Chain:
     poses: Ints
     steps: Steps
     sightings: Sightings
+    tilts: Tilts = NO_TILTS
 
     @classmethod
     def build(cls, group: Group, first: int, steps: Sequence[Odometry], seen: Sequence[Sighting]) -> "Chain":
@@ -115,6 +140,7 @@ class Chain:
             np.concatenate([chains[0].poses[:1], *(chain.poses[1:] for chain in chains)]),
             Steps.joined([chain.steps for chain in chains]),
             Sightings.joined([chain.sightings for chain in chains]).in_order(),
+            Tilts.joined(tilts) if (tilts := [x.tilts for x in chains if len(x.tilts)]) else NO_TILTS,
         )
 
     def part(self, first: int, last: int) -> "Chain":
@@ -124,17 +150,24 @@ class Chain:
         start = self.sightings.poses.searchsorted(self.poses[first])
         stop = self.sightings.poses.searchsorted(self.poses[last], side="right")
         poses = self.poses[first : last + 1]
-        return Chain(self.group, poses, self.steps[first:last], self.sightings[start:stop])
+        tilts = self.tilts.within(self.poses[first], self.poses[last])
+        return Chain(self.group, poses, self.steps[first:last], self.sightings[start:stop], tilts)
 
     def keeping(self, sightings: Bools) -> "Chain":
         """The same poses, with only those sightings."""
-        return (
-            self if sightings.all() else Chain(self.group, self.poses, self.steps, self.sightings[sightings])
-        )
+        if sightings.all():
+            return self
+        return Chain(self.group, self.poses, self.steps, self.sightings[sightings], self.tilts)
+
+    def tilted(self, tilts: Tilts) -> "Chain":
+        """The same with those tilts, in place of any that it has."""
+        if not len(tilts) and not len(self.tilts):
+            return self
+        return Chain(self.group, self.poses, self.steps, self.sightings, tilts)
 
     @property
     def seqs(self) -> Ints:
-        return np.concatenate([self.steps.seqs, self.sightings.seqs])
+        return np.concatenate([self.steps.seqs, self.sightings.seqs, self.tilts.seqs])
 
     @cached_property
     def seen_from(self) -> Ints:
@@ -159,7 +192,7 @@ class Chain:
     @property
     def redundancy(self) -> int:
         """How many more numbers were measured than its poses and landmarks can absorb."""
-        return self.group.dim * (len(self.sightings) - len(self.landmarks))
+        return self.group.dim * (len(self.sightings) - len(self.landmarks)) + 2 * max(len(self.tilts) - 1, 0)
 
     def sighted(self, poses: Floats, rows: Ints) -> tuple[Floats, Floats]:
         """Where those sightings put their landmarks, given the poses, and a bound on each one's variance."""

@@ -29,6 +29,8 @@ _FIRST_MARGINS = {2: 100, 3: 300}  # Poses. They only save time: a window grows 
 class Window:
     """δ of pose i = gains[i] · δ of the landmarks + pin_gains[i] · δ of the pins + noise.
 
+    With tilts it follows the direction up too, by `up_gains`.
+
     `means` and `points` are the best fit, in a frame of the window's own: its first pose's, if that is a pin.
     A pose's δ is in its tangent, and a landmark's is along the frame's axes. Only the ends can be pins.
     """
@@ -47,7 +49,8 @@ class Window:
         last_pinned: bool = False,
     ) -> "Window":
         """Linearised at the place's shape: the chain's own measurements, times the surroundings."""
-        near = surroundings.near(chain.landmarks) if surroundings and len(chain.landmarks) else None
+        tags, has_up = chain.landmarks, len(chain.tilts) > 0
+        near = surroundings.near(tags, has_up) if surroundings and len(tags) else None
         settled = best_fit(chain, first_pinned, [near] if near else [])
         if near and not settled.strain < _MOST_STRAIN * gate(near.points.size):
             return cls.of(chain, None, first_pinned, last_pinned)  # That sum has a tag somewhere else.
@@ -90,7 +93,16 @@ class Window:
     @property
     def gains(self) -> Floats:
         """(poses, dof, landmarks · dim)"""
-        return self.given.gains[:, :, self.group.dof : -1]
+        return self.given.gains[:, :, self.group.dof : self.group.dof + self.points.size]
+
+    @property
+    def up(self) -> Floats | None:
+        return self.settled.fit.up
+
+    @property
+    def up_gains(self) -> Floats:
+        """(poses, dof, 3 or 0)"""
+        return self.given.gains[:, :, self.group.dof + self.points.size : -1]
 
     @property
     def spreads(self) -> Floats:
@@ -107,6 +119,8 @@ class Window:
         carried = group.adjoint(group.between(self.means, self.means[0]))
         motions = group.generators(self.points).reshape(-1, dof) @ group.adjoint(self.means[0])
         on_first = carried - self.gains @ motions
+        if self.up is not None:
+            on_first[..., 3:] -= self.up_gains @ np.cross(self.up, np.eye(3)) @ group.rotation(self.means[0])
         return np.concatenate([on_first - self.given.gains[:, :, :dof] @ carried[-1], on_last], axis=2)
 
     def place_of(self, pose: int) -> int:
@@ -126,9 +140,10 @@ class Window:
     def passed_on(self, robot: int, poses: Ints, forces: Floats) -> Gaussian:
         """The message that an η on each of those poses sends to the landmarks and pins."""
         at = self.poses.searchsorted(poses)
-        vector = np.einsum("nij,ni->j", np.concatenate([self.gains[at], self.pin_gains[at]], axis=2), forces)
+        gains = np.concatenate([self.gains[at], self.up_gains[at], self.pin_gains[at]], axis=2)
+        vector = np.einsum("nij,ni->j", gains, forces)
         pins = {(robot, pin): self.means[self.place_of(pin)] for pin in self.pins.tolist()}
-        return Gaussian(self.landmarks, self.points, None, vector, pins)
+        return Gaussian(self.landmarks, self.points, None, vector, pins, up=self.up)
 
     def unpinned(self) -> "Window":
         """The same poses, in the same frame, given the landmarks alone."""
@@ -142,12 +157,23 @@ class Window:
 
     def shape_root(self) -> Floats:
         """A root of the landmarks' covariance, by its own measurements and what is near, with no pins."""
-        return self.settled.shape_root([self.near] if self.near else [])
+        return self.settled.shape_root([self.near] if self.near else [])[: self.points.size]
 
     def reach(self, first: int, last: int, faded: float = FADED) -> tuple[int, int]:
         """The places around `first..last` at which their hold has faded, or one past the window's end."""
         links, spreads = self.given.links, self.given.spreads
-        return kernels.fading(links, spreads, first, faded)[0], kernels.fading(links, spreads, last, faded)[1]
+        left, right = (
+            kernels.fading(links, spreads, first, faded)[0],
+            kernels.fading(links, spreads, last, faded)[1],
+        )
+        if self.up is None:
+            return left, right
+        # Two tags and the tilts hold a pose, but whatever is placed by its tags needs three.
+        chain, count = self.chain, len(self.poses)
+        apart = np.full(len(chain.landmarks) + 3, count)
+        np.minimum.at(apart, chain.tracks, np.maximum(first - chain.seen_from, chain.seen_from - last))
+        third = int(np.sort(apart)[2])
+        return max(min(left, first - third), -1), min(max(right, last + third), count)
 
 
 def grown(

@@ -20,6 +20,8 @@ from driftmap.gaussian.factor import Factor, Key, PoseKey
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats
 
+_UP = 2**63  # Among the points, the direction up. It is beyond every id, and so comes last.
+
 
 def bridges(
     hung: Mapping[PoseKey, Item], unused: Iterable[Item], absent: Set[PoseKey]
@@ -127,7 +129,8 @@ def _stating(
         [*(rows[:, dof * [*poses].index(key) :][:, :dof] for key in given), pulls.reshape(dof, -1)]
     )
     values = group.between(pose, np.array([poses[key] for key in given]).reshape(-1, group.size))
-    return Factor(pin, given, values, (*points,), group.to_local(pose, at), root, -rows[:, -1])
+    tags, up = tuple(x for x in points if x != _UP), at[-1] @ group.rotation(pose) if _UP in points else None
+    return Factor(pin, given, values, tags, group.to_local(pose, at[: len(tags)]), root, -rows[:, -1], up=up)
 
 
 def _laid_out(group: Group, factors: list[Factor]) -> tuple[dict[PoseKey, Floats], dict[int, Floats]]:
@@ -145,6 +148,7 @@ def _points(group: Group, factors: list[Factor], poses: dict[PoseKey, Floats]) -
         for x in factors
         for tag, point in zip(x.landmarks, group.from_local(poses[x.anchor], x.landmark_values), strict=True)
     }
+    points.update((_UP, group.rotation(poses[x.anchor]) @ x.up) for x in factors if x.up is not None)
     return dict(sorted(points.items()))
 
 
@@ -165,6 +169,10 @@ def _rows(group: Group, factor: Factor, poses: dict[PoseKey, Floats], points: di
     ]
     blocks = list[Floats]()
     named: list[Key] = [*factor.poses, *factor.landmarks]
+    if factor.up is not None:
+        residual, for_anchor, for_up = group.point_residual(anchor, anchor[:3] + points[_UP], factor.up)
+        parts.append((residual, for_anchor * (np.arange(group.dof) >= group.dim), for_up))
+        named.append(_UP)
     for key, (residual, for_anchor, for_other) in zip(named, parts, strict=True):
         blocks.append(block := np.zeros((len(residual), width + 1)))
         block[:, columns[factor.anchor] :][:, : group.dof] = for_anchor

@@ -86,7 +86,7 @@ class EarlierRecords:
         first, last = store.number_from(first), store.number_from(piece.draft.last)
         if first > (last := min(last, store.newest)):
             return False
-        chain = store.chain(max(first - 1, store.run_of(last)[0]), last)
+        chain = store.tilted(store.chain(max(first - 1, store.run_of(last)[0]), last))
         held = without(piece.ranges, np.array([[last_seq + 1, 2**63 - 2]]))
         if len(without(held, ranges_of(chain.seqs))):
             return False

@@ -4,10 +4,12 @@ A term is linear in the lengths and angles of a tree. If that tree leads from on
 way of a loose one, or round a low triangle, it bends them by the square of the loose one's move.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from driftmap.engines.clustered.chain.fit import Elimination
-from driftmap.engines.clustered.wire.trees import tree_rows
+from driftmap.engines.clustered.wire.trees import rows_for
 from driftmap.gaussian import coordinates
 from driftmap.model.arrays import Floats
 
@@ -30,13 +32,15 @@ def _error(piece: Elimination, root: Floats, trials: int) -> float:
     message, dim, dof = piece.message(), piece.fit.chain.group.dim, piece.fit.chain.group.dof
     assert message.information is not None
     axes, sigmas, _ = np.linalg.svd(root, full_matrices=False)
-    axes, rows = axes * sigmas, tree_rows(np.ascontiguousarray(message.points))
+    axes, rows = axes * sigmas, rows_for(message)
     names = np.arange(len(message.points))
-    nominal, slopes = coordinates.linearised(rows, names, message.points)
+    nominal, slopes = coordinates.linearised(rows, names, message.points, message.up)
     inverse, errors = np.linalg.pinv(slopes), []
     for signs in np.random.default_rng(0).choice([-1.0, 1.0], (trials, len(sigmas))):
         moved, _ = piece.advanced(np.append(np.zeros(dof), axes @ signs), frees_last=True)
-        values, slopes = coordinates.linearised(rows, names, moved.points)
+        if moved.up is not None:  # No belief gives it another length.
+            moved = replace(moved, up=moved.up / np.linalg.norm(moved.up))
+        values, slopes = coordinates.linearised(rows, names, moved.points, moved.up)
         gaps = inverse @ coordinates.difference(rows, values, nominal)
         stated = slopes.T @ inverse.T @ (message.vector - message.information @ gaps)
         errors.append(axes.T @ (stated - moved.eliminated().message().vector))

@@ -65,13 +65,13 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
 
 def _nudged(window: Window, pose: Floats) -> tuple[Floats, Floats]:
     """The tags and the pose as they are, and then after each of the ways in which the tags may yet move."""
-    dof, moves = window.group.dof, np.zeros((1, window.points.size))
-    if window.points.size:
+    dof, moves = window.group.dof, np.zeros((1, window.settled.fit.shape.size))
+    if moves.size:
         own = window.settled.last.triangle[dof:-1, dof:-1]
-        root = np.linalg.inv(own) if window.first_pinned else window.shape_root()
+        root = np.linalg.inv(own) if window.first_pinned else window.settled.shape_root(window.settled.near)
         moves = np.vstack([moves, _NUDGE * root.T])
-    points = window.points + moves.reshape(len(moves), *window.points.shape)
-    return points, window.group.retract(pose, moves @ window.gains[-1].T)
+    points = window.points + moves[:, : window.points.size].reshape(len(moves), *window.points.shape)
+    return points, window.group.retract(pose, moves @ window.given.gains[-1, :, dof:-1].T)
 
 
 def _in_frames(window: Window, frames: Floats, poses: Floats) -> Floats:

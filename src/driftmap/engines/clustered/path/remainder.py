@@ -44,7 +44,13 @@ def remainder(piece: RawPiece, logged: Chain) -> Draft | None:
 def _odometry_in(group: Group, draft: Draft) -> Factor | None:
     said, *others = pieces.statements(group, 0, draft.first, draft.last, draft.body)
     factor = said.claim.factor if said.claim else None
-    if not (factor and factor.poses) or others or factor.landmarks or len(said.cover.rejected):
+    if (
+        not (factor and factor.poses)
+        or others
+        or factor.landmarks
+        or factor.up is not None
+        or len(said.cover.rejected)
+    ):
         return None
     return factor
 

@@ -29,6 +29,10 @@ class Segment(NamedTuple):
     landmarks: int
     head: bytes
     rows: bytes  # One for each pose that was asked for.
+    ups: int = 0  # With tilts, its points and gains end with the direction up.
+
+    def shape(self, group: Group) -> tuple[Group, int, int, int]:
+        return group, self.pins, self.landmarks, self.ups
 
 
 def width_of(group: Group, pins: int, landmarks: int) -> int:
@@ -37,7 +41,7 @@ def width_of(group: Group, pins: int, landmarks: int) -> int:
 
 
 @cache
-def head_type(group: Group, pins: int, landmarks: int) -> np.dtype[Any]:
+def head_type(group: Group, pins: int, landmarks: int, ups: int) -> np.dtype[Any]:
     return np.dtype(
         [
             ("rows", np.int64),
@@ -45,22 +49,22 @@ def head_type(group: Group, pins: int, landmarks: int) -> np.dtype[Any]:
             ("pins", np.int64, (pins,)),
             ("landmarks", np.int64, (landmarks,)),
             ("pin_values", np.float64, (pins, group.size)),
-            ("points", np.float64, (landmarks, group.dim)),
+            ("points", np.float64, (landmarks + ups, group.dim)),
             # The gains of its first, middle and last pose, whichever are asked for.
-            ("probes", np.float32, (3, group.dof, width_of(group, pins, landmarks))),
+            ("probes", np.float32, (3, group.dof, width_of(group, pins, landmarks + ups))),
         ]
     )
 
 
 @cache
-def row_type(group: Group, pins: int, landmarks: int) -> np.dtype[Any]:
+def row_type(group: Group, pins: int, landmarks: int, ups: int) -> np.dtype[Any]:
     return np.dtype(
         [
             ("id", np.int64),
             ("mean", np.float64, group.size),
             ("shift", np.float32, group.dof),  # By closures.
             ("spread", np.float64, (group.dof, group.dof)),  # Single precision could thin an ellipse.
-            ("gains", np.float32, (group.dof, width_of(group, pins, landmarks))),
+            ("gains", np.float32, (group.dof, width_of(group, pins, landmarks + ups))),
         ]
     )
 
@@ -82,7 +86,7 @@ class Response(NamedTuple):
         return loads[self.places]
 
     def loaded(self, group: Group, segment: Segment, forces: Forces) -> Segment:
-        rows = np.frombuffer(bytearray(segment.rows), row_type(group, segment.pins, segment.landmarks))
+        rows = np.frombuffer(bytearray(segment.rows), row_type(*segment.shape(group)))
         rows["shift"] = self.shifts(forces)
         return segment._replace(rows=rows.tobytes())
 
@@ -92,7 +96,7 @@ class Linear(NamedTuple):
 
     window: Window
     landmarks: Ints
-    points: Floats
+    points: Floats  # And then up, if the window has tilts.
     means: Floats
     gains: Floats
     spreads: Floats
@@ -100,7 +104,7 @@ class Linear(NamedTuple):
     @classmethod
     def of(cls, window: Window) -> "Linear":
         gains = window.given.gains[:, :, window.group.dof * (len(window.pins) < 2) : -1]
-        return cls(window, window.landmarks, window.points, window.means, gains, window.spreads)
+        return cls(window, window.landmarks, window.settled.fit.shape, window.means, gains, window.spreads)
 
     def response(self, places: Ints) -> Response:
         given = self.window.given
@@ -111,7 +115,7 @@ class Linear(NamedTuple):
     def packed(self, start: int, span: tuple[int, int], numbers: Ints, forces: Forces) -> Segment:
         """The poses with those numbers. `start` is that of the window's first."""
         window, places = self.window, numbers - start
-        shape = window.group, len(window.pins), len(self.landmarks)
+        shape = window.group, len(window.pins), len(self.landmarks), int(window.up is not None)
         head, rows = np.empty(1, head_type(*shape)), np.empty(len(numbers), row_type(*shape))
         pin_values = window.means[window.poses.searchsorted(window.pins)]
         probes = self.gains[np.array([span[0], sum(span) // 2, span[1]]) - start]
@@ -119,7 +123,7 @@ class Linear(NamedTuple):
         rows["id"], rows["mean"] = window.poses[places], self.means[places]
         rows["shift"] = self.response(places).shifts(forces)
         rows["spread"], rows["gains"] = self.spreads[places], self.gains[places]
-        return Segment(*shape[1:], head.tobytes(), rows.tobytes())
+        return Segment(*shape[1:3], head.tobytes(), rows.tobytes(), shape[3])
 
 
 @dataclass(frozen=True, eq=False)
@@ -168,7 +172,8 @@ class Segments:
         chain, pinned = chain.part(first, last), (at > 0, at < len(pins))
         is_free = (pinned[0] <= chain.seen_from) & (chain.seen_from <= last - first - pinned[1])
         is_free |= (pinned[0] <= chain.seen_from) & among(private, chain.sightings.landmarks)
-        return start + first, chain.keeping(is_free & self._is_used(chain.sightings.seqs)), pinned
+        chain = chain.keeping(is_free & self._is_used(chain.sightings.seqs))
+        return start + first, self.store.tilted(chain, self._is_used, first=pinned[0]), pinned
 
     def _is_used(self, seqs: Ints) -> Bools:
         return ~among(self.left_out, seqs)

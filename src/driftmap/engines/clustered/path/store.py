@@ -1,4 +1,4 @@
-"""Sorts a robot's odometry and sightings into blocks, and keeps only the recently used ones in memory.
+"""Sorts a robot's odometry, sightings and tilts into blocks, and keeps only the recent ones in memory.
 
 A run is a path of unbroken odometry. A pose's number counts the poses before it, whatever their ids. Blocks
 depend on the log alone, and have nothing to do with where pieces are cut.
@@ -14,11 +14,11 @@ from typing import BinaryIO
 import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.chain.chain import Chain, Sightings, Steps
+from driftmap.engines.clustered.chain.chain import NO_TILTS, Chain, Sightings, Steps, Tilts
 from driftmap.engines.clustered.path.issued import overlap
 from driftmap.geometry import Group
-from driftmap.model.arrays import Ints
-from driftmap.model.measurements import Measurement, Odometry, Sighting, Survey
+from driftmap.model.arrays import Bools, Ints
+from driftmap.model.measurements import Measurement, Odometry, PosePrior, Sighting, Survey, Tilt
 from driftmap.model.ranges import merged
 from driftmap.system.shelf import Shelf, bytes_of, columns_in
 
@@ -65,6 +65,24 @@ class _Loaded:
     size: int = -1  # The block's, when it came from the shelf.
     steps: list[Odometry] = field(default_factory=list)
     sightings: list[Sighting] = field(default_factory=list)
+    tilts: Tilts = NO_TILTS
+    new_tilts: list[Tilt] = field(default_factory=list)
+
+    def add(self, m: Measurement) -> None:
+        if isinstance(m, Odometry):
+            self.steps.append(m)
+        elif isinstance(m, Sighting):
+            self.sightings.append(m)
+        elif isinstance(m, Tilt):
+            self.new_tilts.append(m)
+
+    def as_tilts(self) -> Tilts:
+        if self.new_tilts:
+            self.tilts, self.new_tilts = (
+                Tilts.joined([self.tilts, Tilts.build(self.new_tilts)]).in_order(),
+                [],
+            )
+        return self.tilts
 
     def as_chain(self, group: Group, anchor: int) -> Chain:
         if self.chain is None:
@@ -146,9 +164,31 @@ class Store:
         return self._runs[at - 1], self._runs[at] - 1 if at < len(self._runs) else self.newest
 
     def chain(self, first: int, last: int) -> Chain:
-        """The poses with those numbers, which are in one run."""
+        """The poses with those numbers, which are in one run. It has no tilts: see `tilted`."""
         start, stop = self.block_of(first), self.block_of(last)
         return Chain.joined([self._part(at, first, last) for at in range(start, stop + 1)])
+
+    def tilts(self, first: int, last: int) -> Tilts:
+        """Of the poses with those ids."""
+        if self.group.dim < 3:
+            return NO_TILTS
+        start, stop = (bisect_left(self.blocks, pose, key=lambda block: block.last) for pose in (first, last))
+        some = [self._load(at).as_tilts() for at in range(start, min(stop + 1, len(self.blocks)))]
+        return Tilts.joined(some).within(first, last) if any(some) else NO_TILTS
+
+    def tilted(self, chain: Chain, holds: Callable[[Ints], Bools] | None = None, first: int = 0) -> Chain:
+        """With the tilts of its poses from that place on, or with those of them whose seqs hold."""
+        if first >= len(chain.poses) or not len(
+            tilts := self.tilts(chain.poses[int(first)], chain.poses[-1])
+        ):
+            return chain.tilted(NO_TILTS)
+        return chain.tilted(tilts[holds(tilts.seqs)] if holds else tilts)
+
+    def opening_prior(self, chain: Chain) -> PosePrior | None:
+        """One that came with the first pose of a chain that opens a run."""
+        seq, pose = int(chain.steps.seqs[:1].sum()), chain.poses[0]
+        read = self._read_log(max(seq - _WORTH_A_READ, 0), seq)
+        return next((m for m in read if isinstance(m, PosePrior) and m.pose == pose), None)
 
     def steps_around(self, number: int) -> Ints:
         """The seqs of the steps into and out of a pose, where there are any."""
@@ -203,12 +243,12 @@ class Store:
             if tail.steps == BLOCK_STEPS:
                 self._begin(Block(tail.last, tail.last, tail.end, opens=False))
             return bool(self._extend([m], 0, changed))
-        if isinstance(m, Sighting):
+        if isinstance(m, Sighting | Tilt):
             at = bisect_left(self.blocks, m.pose, key=lambda block: block.last)
-            self._load(at).sightings.append(m)
+            self._load(at).add(m)
             self.blocks[at].take(m.seq, m.seq)
             changed.add(at)
-        return isinstance(m, Sighting)
+        return isinstance(m, Sighting | Tilt)
 
     def _introduce(self, pose: int, changed: set[int]) -> None:
         """Starts a new run if the pose is new."""
@@ -231,13 +271,11 @@ class Store:
         loaded = _Loaded()
         if shelved := self._shelf.get(at):
             columns, loaded.size = columns_in(shelved), self.blocks[at].size
-            loaded.chain = Chain(self.group, columns[0], Steps(*columns[1:4]), Sightings(*columns[4:]))
+            loaded.chain = Chain(self.group, columns[0], Steps(*columns[1:4]), Sightings(*columns[4:11]))
+            loaded.tilts = Tilts(*columns[11:]) if columns[11:] else NO_TILTS
         else:
             for m in read_ranges(self._read_log, np.array(self.blocks[at].seqs, np.int64).reshape(-1, 2)):
-                if isinstance(m, Odometry):
-                    loaded.steps.append(m)
-                elif isinstance(m, Sighting):
-                    loaded.sightings.append(m)
+                loaded.add(m)
         return self._keep(at, loaded)
 
     def _keep(self, at: int, loaded: _Loaded) -> _Loaded:
@@ -247,7 +285,8 @@ class Store:
             if old not in self._shelf or evicted.size != self.blocks[old].size:
                 chain = evicted.as_chain(self.group, self.blocks[old].anchor)
                 columns = chain.poses, *vars(chain.steps).values(), *vars(chain.sightings).values()
-                self._shelf.put(old, bytes_of(columns))
+                tilts = vars(evicted.tilts).values() if len(evicted.as_tilts()) else ()
+                self._shelf.put(old, bytes_of([*columns, *tilts]))
         return loaded
 
 

@@ -62,7 +62,8 @@ def summed_window(
     def window_over(start: int, stop: int) -> tuple[int, Window]:
         start, chain = around(store, start, stop, first, lambda seqs: within(issued.summed, seqs))
         is_pinned = pins_origin and start == store.run_of(first)[0]
-        return start, Window.of(in_sums(issued, chain, first - start), surroundings, is_pinned)
+        chain = with_summed_tilts(store, issued, in_sums(issued, chain, first - start))
+        return start, Window.of(chain, surroundings, is_pinned)
 
     return grown(store.group, first, last, window_over, faded)
 
@@ -76,6 +77,13 @@ def is_in_sums(issued: Issued, chain: Chain) -> Bools:
 def in_sums(issued: Issued, chain: Chain, place: int) -> Chain:
     """With only those sightings, and each tag where it is seen from near that place."""
     return in_one_place(chain.keeping(is_in_sums(issued, chain)), place)
+
+
+def with_summed_tilts(store: Store, issued: Issued, chain: Chain, first: int = 0) -> Chain:
+    """Those that a sum uses, from that place on."""
+    return store.tilted(
+        chain, lambda seqs: within(issued.summed, seqs) & ~among(issued.rejected, seqs), first
+    )
 
 
 def needs_of(issued: Issued, chain: Chain) -> Ints:

@@ -180,7 +180,9 @@ def _seeded(rows: _Rows, i: int, has: Bools, points: Floats) -> bool:
 def _bodies(names: Ints, value: Floats, strength: Floats, count: int, dim: int) -> tuple[Bools, Floats]:
     rows = _Rows(names, np.searchsorted(names[:, 0].copy(), np.arange(count + 1)), value, strength)
     seed_kind, growing_kind = (_LENGTH, _ANGLE) if dim == 2 else (_ANGLE, _TORSION)
-    growing = np.flatnonzero((names[:, 1] == growing_kind) & (strength > 0))
+    growing = np.flatnonzero(
+        (names[:, 1] == growing_kind) & (strength > 0) & ((dim == 2) | (names[:, 4] != names[:, 0]))
+    )
     members, shapes = np.zeros((0, count), dtype=np.bool_), np.zeros((0, count, 3))
     for seed in np.argsort(-strength, kind="mergesort"):
         if names[seed, 1] != seed_kind or strength[seed] <= 0:

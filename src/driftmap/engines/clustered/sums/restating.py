@@ -14,7 +14,7 @@ from driftmap.engines.clustered.sums.coarsening import UNROUNDED, definite, roun
 from driftmap.engines.clustered.wire import tables
 from driftmap.engines.clustered.wire.sums import TICKS_PER_S, Account, Share, merged_rows
 from driftmap.engines.clustered.wire.tables import NO_INFORMATION, WholeTable, is_angle, vector_exponent
-from driftmap.engines.clustered.wire.trees import tree_rows
+from driftmap.engines.clustered.wire.trees import rows_for
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row
@@ -75,8 +75,8 @@ def _rows_of(robot: int, ranges: Ints) -> Ints:
 
 
 def _table_of(message: Gaussian) -> WholeTable:
-    rows = tree_rows(np.ascontiguousarray(message.points))
-    value, jacobian = coordinates.linearised(rows, np.arange(len(message.points)), message.points)
+    rows = rows_for(message)
+    value, jacobian = coordinates.linearised(rows, np.arange(len(message.points)), message.points, message.up)
     rows, value, inverse = _with_pins(message, rows, value, np.linalg.pinv(jacobian))
     vector, rows = inverse.T @ message.vector, rows[:, [1, 0, 2, 3, 4]].copy()
     if message.information is None or not len(rows):

@@ -10,7 +10,7 @@ from scipy.spatial.distance import pdist
 from driftmap.engines.clustered.sums.layout import STRENGTHS, laid_out
 from driftmap.engines.clustered.sums.splitting import split
 from driftmap.engines.clustered.wire.sums import Share
-from driftmap.engines.clustered.wire.tables import named_landmarks
+from driftmap.engines.clustered.wire.tables import NO_INFORMATION, named_landmarks
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Body, Claim, Kind
 from driftmap.gaussian.kernel import inlined, kernel
@@ -43,7 +43,7 @@ class Shape:
 
     @cached_property
     def _diagonal(self) -> Floats:
-        """Λ's, which is 0 only for a row that is no part of the shape: a pin's, or one with η alone."""
+        """Λ's, but 0 for a row that is no part of the shape: a pin's, a vertical one, or one with η alone."""
         return _diagonal(self._whole.rows, self.table.pairs, self.table.information)
 
     @cached_property
@@ -94,10 +94,10 @@ class Shape:
         """
         return not any((misfits_m(own, other)[1] > 0).any() for other, own in product(others, self.bodies))
 
-    def near(self, landmarks: Ints) -> Gaussian | None:
+    def near(self, landmarks: Ints, keeps_up: bool = False) -> Gaussian | None:
         """The marginal over those of the landmarks that one body holds, from the rows around them."""
         around = self.around(landmarks)
-        return around and around.marginal(landmarks)
+        return around and around.marginal(landmarks, keeps_up)
 
     def around(self, landmarks: Ints) -> Gaussian | None:
         """The same, before their neighbours are eliminated."""
@@ -108,6 +108,8 @@ class Shape:
             return None
         has, shape = members[counts.argmax()], points[counts.argmax()]
         usable = self._inside(has) & (self._diagonal > 0)
+        if self.dim == 3 and (whole := self._upright(has, shape, usable)):
+            return whole
         around = np.zeros(len(has), dtype=bool)
         around[self._corners[usable & asked[self._corners].any(axis=1)]] = True
         chosen = np.flatnonzero(usable & self._inside(around))
@@ -116,6 +118,22 @@ class Shape:
         pulled = jacobian.T @ _dense(self.table, chosen)
         gap = coordinates.difference(self.table.rows[chosen], best[chosen], value)
         return Gaussian(ids, shape, pulled @ jacobian, pulled @ gap)
+
+    def _upright(self, has: Bools, points: Floats, usable: Bools) -> Gaussian | None:
+        """The whole of a body that has vertical rows. Tilts tie each of those to rows all along a piece."""
+        rows, best = self.table.rows, self._layout[0]
+        vertical = coordinates.is_vertical(rows) & (self._whole.coarseness != NO_INFORMATION)
+        if not (vertical := vertical & self._inside(has)).any():
+            return None
+        ups = coordinates.ups_of(self._whole.rows[vertical][:, _KIND_FIRST], best[vertical], points)[1]
+        chosen, up = np.flatnonzero(usable | vertical), ups.sum(axis=0)
+        if not up.any():
+            return None
+        ids, points, up = self.landmarks[has], points[has], up / np.linalg.norm(up)
+        value, jacobian = coordinates.linearised(rows[chosen], ids, points, up)
+        pulled = jacobian.T @ _dense(self.table, chosen)
+        gap = coordinates.difference(rows[chosen], best[chosen], value)
+        return Gaussian(ids, points, pulled @ jacobian, pulled @ gap, up=up)
 
     def _inside(self, has: Bools) -> Bools:
         return _all_in(self._corners, has)
@@ -150,7 +168,10 @@ def _corner(rows: Ints, i: int, k: int) -> int:
 @inlined
 def _is_shaping(rows: Ints, pairs: Ints, k: int) -> bool:
     """Whether that entry is on the diagonal, in a row that is part of the shape."""
-    return bool(pairs[k, 0] == pairs[k, 1] and rows[pairs[k, 0], 1] != _SEEN)
+    i = pairs[k, 0]
+    return bool(
+        i == pairs[k, 1] and rows[i, 1] != _SEEN and rows[i, named_landmarks(rows[i, 1])] != rows[i, 0]
+    )
 
 
 @inlined

@@ -9,6 +9,7 @@ from driftmap.engines.clustered.contract import Cover, Draft, Statement, Subject
 from driftmap.engines.clustered.wire import bits, rounding
 from driftmap.engines.clustered.wire.pieces import shape_of
 from driftmap.gaussian.factor import Claim, Factor, Kind
+from driftmap.gaussian.message import with_up
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
@@ -43,16 +44,17 @@ class Conditional:
     basis: Basis
     outdated_by: tuple[int, int] | None = None  # As in a `Statement`: one seq, or all from one on.
     is_joint: bool = False  # Raw path goes on from its pin.
+    up: Floats | None = None
 
 
 def draft(group: Group, conditional: Conditional) -> Draft:
-    c, basis = conditional, conditional.basis
-    shape = rounding.counted(np.append(rounding.flat_pose(group, c.before_value), c.points), _GRID)
-    before, points = shape_of(group, shape, _GRID, len(c.landmarks))
+    c, basis, exact = conditional, conditional.basis, with_up(conditional.points, conditional.up)
+    shape = rounding.counted(np.append(rounding.flat_pose(group, c.before_value), exact), _GRID)
+    before, points = shape_of(group, shape, _GRID, len(exact))
     row_bits = _JOINT_ROW_BITS if c.is_joint else _ROW_BITS
     exponents = rounding.exponents_below(np.abs(c.root).max(axis=1)) - row_bits
     root = rounding.counted(c.root, exponents[:, None])
-    offset = np.append(group.difference(before, c.before_value), c.points - points)
+    offset = np.append(group.difference(before, c.before_value), exact - points)
     target = c.target + np.ldexp(root.astype(np.float64), exponents[:, None]) @ offset
     ending = [c.outdated_by[0] - c.needs[-1], c.outdated_by[1] == ONWARDS] if c.outdated_by else []
     body = bits.pack(
@@ -100,7 +102,8 @@ def _outdated_by(columns: list[Ints]) -> tuple[int, int] | None:
 def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
     """Whether two conditionals of one pin, given the same, differ by too little to show in any answer."""
     a, b = (read(group, 0, 0, body)[0] for body in (old, new))
-    moved = np.append(group.difference(a.pose_values, b.pose_values), a.landmark_values - b.landmark_values)
+    reshaped = with_up(a.landmark_values, a.up) - with_up(b.landmark_values, b.up)
+    moved = np.append(group.difference(a.pose_values, b.pose_values), reshaped)
     return bool(
         np.linalg.norm(b.target - b.root @ moved - a.target) < _SAME_SIGMAS
         and (np.linalg.norm(b.root - a.root, axis=1) < _SAME_SHARE * np.linalg.norm(a.root, axis=1)).all()
@@ -128,14 +131,15 @@ def read(group: Group, owner: int, pose: int, body: bytes) -> tuple[Factor, Ints
 
 def _read(group: Group, owner: int, pose: int, columns: list[Ints]) -> tuple[Factor, Ints]:
     head, _, needs, landmarks, shape, exponents, root, target = columns[:_COLUMNS]
-    before, points = shape_of(group, shape, _GRID, len(landmarks))
+    before, points = shape_of(group, shape, _GRID, (len(shape) - group.dof * bool(head[0])) // group.dim)
     factor = Factor(
         (owner, pose),
         ((owner, pose - int(head[0])),) * len(before),
         before,
         tuple(landmarks.cumsum().tolist()),
-        points,
+        points[: len(landmarks)],
         np.ldexp(root.reshape(group.dof, -1).astype(np.float64), exponents[:, None]),
         target * 2.0**_TARGET_STEP,
+        up=points[-1] if len(points) > len(landmarks) else None,
     )
     return factor, needs.cumsum()

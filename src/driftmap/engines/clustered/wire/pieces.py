@@ -40,6 +40,7 @@ class Expansion:
     misfit: float
     redundancy: int
     trusted: bool
+    has_up: bool = False  # Then that follows the points.
 
 
 @dataclass(frozen=True, eq=False)
@@ -69,7 +70,7 @@ def draft(piece: Piece) -> Draft:
         exponents, diagonal, rest = factor.root
         size = len(diagonal)
         columns += [
-            [piece.first - factor.anchor, -factor.grid, factor.trusted],
+            [piece.first - factor.anchor, -factor.grid, factor.trusted + 2 * factor.has_up],
             [round(min(factor.misfit, 2.0**60)), factor.redundancy],
             rounding.gaps(factor.landmarks),
             factor.shape,
@@ -115,9 +116,10 @@ def shape_of(group: Group, shape: Ints, grid: int, landmarks: int) -> tuple[Floa
 
 def _claim(group: Group, owner: int, first: int, last: int, columns: list[Ints]) -> Claim:
     head, noise, landmarks, shape, exponents, diagonal, rest, target, curve, cubic = columns[:_FACTOR_COLUMNS]
-    (back, grid, trusted), (misfit, redundancy) = head.tolist(), noise.tolist()
+    (back, grid, flags), (misfit, redundancy) = head.tolist(), noise.tolist()
     root, step = rounding.read_root(exponents, diagonal, rest), 2.0**_STEP
-    end, points = shape_of(group, shape, -grid, len(landmarks))
+    has_up, trusted = divmod(flags, 2)
+    end, points = shape_of(group, shape, -grid, len(landmarks) + has_up)
     bent = root.T @ (step * curve[_distinct(len(root), 2)[1]]) @ root
     twisted = root.T @ (2.0**_CUBIC_STEP * cubic[_distinct(len(root), 3)[1]]) @ root
     factor = Factor(
@@ -125,11 +127,12 @@ def _claim(group: Group, owner: int, first: int, last: int, columns: list[Ints])
         ((owner, last),) * len(end),
         end,
         tuple(landmarks.cumsum().tolist()),
-        points,
+        points[: len(landmarks)],
         root,
         step * target,
         curve=bent if len(root) else None,
         cubic=np.tensordot(root.T, twisted, 1) if len(root) else None,
+        up=points[-1] if has_up else None,
     )
     name = owner, int(Subject.PIECE), first, last
     return Claim(name, Kind.PIECE, factor, misfit=float(misfit), redundancy=redundancy, trusted=bool(trusted))

@@ -14,6 +14,7 @@ from driftmap.engines.clustered.wire import bits, rounding
 from driftmap.engines.clustered.wire.copies import survey_of
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind
 from driftmap.geometry import Group
+from driftmap.geometry.vertical import up_of
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.measurements import (
     Closure,
@@ -24,6 +25,7 @@ from driftmap.model.measurements import (
     Sighting,
     Start,
     Survey,
+    Tilt,
 )
 
 _BITS = 14  # Of a sigma.
@@ -43,17 +45,20 @@ class Form(IntEnum):
     TRUSTED_POSITION = 8
     PEER_SIGHTING = 9
     SURVEY = 10
-    START = 11  # From here on nothing is.
+    START = 11  # Nothing is, here and in the next.
     REJECTED = 12
+    TILT = 13  # One that its owner has tested.
+    DOUBTFUL_TILT = 14
 
     @staticmethod
     def of_sighting(polar: bool, trusted: bool) -> "Form":
         return Form((Form.SIGHTING if polar else Form.POSITION) + trusted)
 
 
-_KINDS = {Form.STEP: Kind.PIECE} | dict.fromkeys(
+_KINDS = {Form.STEP: Kind.PIECE, Form.TILT: Kind.PIECE} | dict.fromkeys(
     (Form.TRUSTED_CLOSURE, Form.TRUSTED_SIGHTING, Form.TRUSTED_POSITION), Kind.TRUSTED
 )
+_EMPTY, _TILTS = (Form.START, Form.REJECTED), (Form.TILT, Form.DOUBTFUL_TILT)
 _NAMES_A_PEER = (Form.CLOSURE, Form.TRUSTED_CLOSURE, Form.PEER_SIGHTING)
 
 
@@ -84,6 +89,8 @@ class Single(NamedTuple):
                 address = Form.of_sighting(m.model != "position", m.trusted), m.pose, 0, m.landmark
             case Survey():
                 address = Form.SURVEY, 0, 0, m.landmark
+            case Tilt():
+                address = Form.TILT, m.pose, 0, 0
         value: Floats = np.array(m.value, dtype=np.float64)
         if address[0] < Form.SIGHTING:
             value = rounding.flat_pose(group, group.normalised(value))
@@ -166,7 +173,7 @@ def read(group: Group, columns: Sequence[Ints], seq: int, pose: int) -> list[Sin
     for code in forms:
         form, at, peer, seen = code >> 1, 0, 0, 0
         seq += next(seqs) + 1
-        if form >= Form.START:
+        if form in _EMPTY:
             singles.append(Single(form, seq - 1))
             continue
         if form != Form.SURVEY:
@@ -178,7 +185,7 @@ def read(group: Group, columns: Sequence[Ints], seq: int, pose: int) -> list[Sin
         elif form != Form.PRIOR:
             seen = next(others)
         rank, seen = (-seen, next(others)) if seen < 0 and form == Form.SURVEY else (0, seen)
-        size = group.dof if form < Form.SIGHTING else group.dim
+        size = group.dof if form < Form.SIGHTING else 2 if form in _TILTS else group.dim
         if code & 1:
             counts = (exponents, size), (diagonals, size), (rests, size * (size - 1) // 2)
             noises[form] = _restored(tuple(tuple([next(c) for _ in range(count)]) for c, count in counts))
@@ -191,7 +198,7 @@ def read(group: Group, columns: Sequence[Ints], seq: int, pose: int) -> list[Sin
 def statement(group: Group, owner: int, single: Single, taken_s: float) -> Statement:
     form, seq, pose, peer, seen, value, root, rank = single
     ranges = np.array([[seq, seq]])
-    if form >= Form.START:
+    if form in _EMPTY:
         return Statement(None, Cover(ranges, ranges[0, : int(form == Form.REJECTED)]))
     anchor = MINE if form in (Form.PRIOR, Form.SURVEY) else (owner, pose)
     other = peer if form in _NAMES_A_PEER else owner, pose if form == Form.PRIOR else seen
@@ -200,6 +207,9 @@ def statement(group: Group, owner: int, single: Single, taken_s: float) -> State
     if form < Form.SIGHTING:
         pose_values = rounding.pose_from_flat(group, value)[None]
         factor = Factor(anchor, (other,), pose_values, (), np.empty((0, group.dim)), root, target)
+    elif form in _TILTS:
+        padded, up = np.pad(root, ((0, 0), (0, 1))), up_of(value)
+        factor = Factor(anchor, (), no_poses, (), np.empty((0, group.dim)), padded, target, polar=True, up=up)
     elif form == Form.PEER_SIGHTING:
         factor = Factor(anchor, (other,), no_poses, (), value[None], root, target, polar=True)
     else:

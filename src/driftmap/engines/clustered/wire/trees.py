@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row
 from driftmap.geometry.group import TINY
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -13,6 +14,25 @@ SHORT_M = 2.0  # The direction of a shorter edge is too uncertain to measure ang
 ARM_M, HEIGHT_M = 4.0, 2.0
 _LAST_RESORT = 1e6
 _LENGTH, _ANGLE, _TORSION = int(Row.LENGTH), int(Row.ANGLE), int(Row.TORSION)
+
+
+def rows_for(message: Gaussian) -> Ints:
+    """The tree's rows and, if it has tilts, two vertical ones: the pitch and roll of its surest corner."""
+    points, rows = message.points, tree_rows(np.ascontiguousarray(message.points))
+    if message.up is None or not len(corners := rows[rows[:, 0] == _ANGLE, 1:4]):
+        return rows
+    a, b, c = np.vstack([corners, corners[:, [0, 2, 1]]]).T
+    sizes = message.vector if message.information is None else message.information.diagonal()
+    variances = 1 / (np.abs(sizes[: points.size]).reshape(points.shape).sum(axis=1) + TINY)
+    edges = points[b] - points[a]
+    level, area, length = (
+        np.square(x).sum(axis=1) + TINY
+        for x in (np.cross(edges, message.up), np.cross(edges, points[c] - points[a]), edges)
+    )
+    errors = (variances[a] + variances[b] + variances[c]) * (length / area + 1 / level) * length / level
+    best = errors.argmin()
+    low, high = sorted((a[best], b[best]))
+    return np.vstack([rows, (_ANGLE, low, high, low, 0), (_TORSION, low, high, c[best], low)])
 
 
 @compiled
