@@ -23,7 +23,7 @@ from driftmap.outliers.gating.state import FINAL_STEPS
 from driftmap.outliers.inliers import IN, REJECTED, WAITING
 from driftmap.outliers.selection import Selection
 
-_NEIGHBOURS = 15
+NEIGHBOURS = 15
 _MEDIAN_VARIANCE = np.pi / 2  # Over a mean's.
 
 
@@ -71,8 +71,8 @@ def _pass(selection: Selection, factors: list[Factor], nodes: Ints) -> Bools:
 def _of_one_robot(gaps: Floats, roots: Floats, spreads: Floats, most: float) -> Bools:
     """Once neighbours have shown an offset, a tilt passes only where the map can tell that it has gone."""
     places = np.arange(len(gaps))
-    windows = np.lib.stride_tricks.sliding_window_view(places, min(_NEIGHBOURS, len(gaps)))
-    typical = np.median(gaps[windows.take(places - _NEIGHBOURS // 2, axis=0, mode="clip")], axis=1)
+    windows = np.lib.stride_tricks.sliding_window_view(places, min(NEIGHBOURS, len(gaps)))
+    typical = np.median(gaps[windows.take(places - NEIGHBOURS // 2, axis=0, mode="clip")], axis=1)
 
     def fit(errors: Floats, share: float = 1.0) -> Bools:
         residuals = times(roots, errors)

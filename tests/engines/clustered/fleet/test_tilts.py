@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from driftmap.audit import batch
 from driftmap.audit.report import audit
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
@@ -158,6 +159,17 @@ def test_sound_tilts_are_kept_if_it_is_the_prior_that_is_false():
     assert rejected(table) == logs[0][:1]
     assert table.status(0).engine["pins"] < 45
     table.assert_exact()
+
+
+def test_a_peers_last_pose_follows_the_vertical_as_well_as_its_tags():
+    sharp = with_prior(tilted(drive(3, 401, reach_m=9.0), every=2, sigma=(0.002, 0.002)))
+    table = Table({0: sharp, 1: []}).rest()
+    table.kill(0)
+    table.give(1, surveys(sharp, range(4)))
+    table.rest()
+    (heard,) = table.engine(1).robots()
+    own = batch.solve(table.logs.get, table.snapshot(1).evidence).poses(0).means[-1]
+    assert np.abs(GROUP.difference(own, heard.mean)[3:]).max() < 2e-4
 
 
 def test_a_stretch_with_tilts_may_still_lose_to_surveys():

@@ -14,7 +14,7 @@ from driftmap.engines.clustered.wire import whereabouts as wire
 from driftmap.engines.clustered.wire.lineage import name_of
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
-from driftmap.gaussian.factor import frame_name
+from driftmap.gaussian.factor import MINE, frame_name
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import LastPose
@@ -86,6 +86,7 @@ class _Hung(NamedTuple):
     pins: Floats
     points: Floats
     covariance: Floats
+    plumbs: Floats  # If it follows the direction up: the pose whose z axis that is.
 
 
 def last_poses(group: Group, belief: Belief, anonymous: Ints, words: dict[int, list[Word]]) -> list[LastPose]:
@@ -94,7 +95,7 @@ def last_poses(group: Group, belief: Belief, anonymous: Ints, words: dict[int, l
     for some in words.values():
         if found := next(filter(None, (_hung(group, belief, anonymous, word) for word in some)), None):
             frame, hung = found
-            alike[frame, len(hung.pins), len(hung.points)].append(hung)
+            alike[frame, len(hung.pins), len(hung.points), len(hung.plumbs)].append(hung)
     poses = (pose for (frame, *_), some in alike.items() for pose in _placed(group, belief, frame, some))
     return sorted(poses, key=lambda pose: pose.robot)
 
@@ -106,16 +107,21 @@ def _hung(group: Group, belief: Belief, anonymous: Ints, word: Word) -> tuple[in
     private = dict(own[own[:, 2].argsort(), 3:].tolist())
     pin = said.pin if said.offset else said.pose
     pins = np.array([[] if pin is None else [pin]], dtype=np.int64)
-    tags = np.array([[private.get(tag, tag) for tag in said.tags]], dtype=np.int64)
+    tags = np.array([[private.get(tag, tag) for tag in said.tags if tag != wire.UP]], dtype=np.int64)
     if (frame := int(belief.frames_of(word.robot, pins, tags)[0])) < 0:
         return None
-    hung = _Hung(word, *(column[0] for column in belief.groups(word.robot, pins, tags)))
+    plumbs = [belief.plumb_of(belief.origin_of(frame))] * (wire.UP in said.tags)
+    if frame and MINE in plumbs:
+        return None
+    believed, points, covariance = (column[0] for column in belief.groups(word.robot, pins, tags, plumbs))
+    hung = _Hung(word, believed, points, covariance, belief.poses(plumbs))
     elsewhere = belief.ambiguity(tags[0], belief.origin_of(frame))  # It may have seen a tag's other place.
     for at in np.flatnonzero(tags[0] < 0).tolist():
         if said.tags[at] in belief.disputed:
             elsewhere[at] += belief.ambiguity(said.tags[at : at + 1], belief.origin_of(frame))[0]
     if elsewhere.any():
-        hung.covariance[-hung.points.size :, -hung.points.size :] += block_diag(*elsewhere)
+        of_tags = slice(pins.size * group.dof, pins.size * group.dof + points.size)
+        covariance[of_tags, of_tags] += block_diag(*elsewhere)
     return frame, hung
 
 
@@ -126,8 +132,13 @@ def _placed(group: Group, belief: Belief, frame: int, some: Sequence[_Hung]) -> 
     hosts = pins[:, 0, :dim] if pins.shape[1] else points[:, 0]
     pins[..., :dim], points = pins[..., :dim] - (hosts := hosts.copy())[:, None], points - hosts[:, None]
     nudges = np.vstack([np.zeros(parents.shape[1]), _NUDGE * np.eye(parents.shape[1])])
-    points = points[:, None] + nudges[:, pins.shape[1] * dof :].reshape(len(nudges), *points.shape[1:])
+    points = points[:, None] + nudges[:, pins.shape[1] * dof :][:, : points[0].size].reshape(
+        len(nudges), *points.shape[1:]
+    )
     frames = group.retract(pins, nudges[:, :dof]) if pins.shape[1] else wire.spanned(group, points)
+    if len(some[0].plumbs):
+        ups = group.rotation(group.retract(np.array([x.plumbs for x in some]), nudges[:, -dof:]))[..., 2]
+        points = np.concatenate([points, (frames[..., :dim] + wire.LEVER_M * ups)[:, :, None]], axis=2)
     offsets = np.array([x.said.offset or (0,) * dof for x in words])[:, None]
     poses = wire.placed(
         group, frames, points, offsets, np.array([x.said.slopes(group) for x in words])[:, None]

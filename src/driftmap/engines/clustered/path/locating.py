@@ -46,14 +46,16 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
     if not window.first_pinned and len(window.landmarks) < group.dim:
         return None
     shift = window.response(*view.forces.on(int(window.poses[0]), bare.pose))[-1]
-    points, poses = _nudged(window, group.retract(window.means[-1], shift))
+    shapes, poses = _nudged(window, group.retract(window.means[-1], shift))
+    points, ups = np.split(shapes, [len(window.points)], axis=1)
     order, frames = _framed(window, points, poses)
     stated = _in_frames(window, frames, poses)
     places = group.to_local(frames[:, None], points[:, order]).reshape(len(points), -1)
+    above = wire.LEVER_M * (ups @ group.rotation(frames)).reshape(len(ups), -1)
     bare = bare._replace(pin=int(window.poses[0]) if window.first_pinned else None)
     for count in range(0 if window.first_pinned else group.dim, len(order) + 1):
-        said = bare._replace(tags=tuple(window.landmarks[order[:count]].tolist()))
-        some = places[:, : count * group.dim]
+        said = bare._replace(tags=(*window.landmarks[order[:count]].tolist(), *[wire.UP] * ups.shape[1]))
+        some = np.hstack([places[:, : count * group.dim], above])
         said = _with_gains(window, said, some, stated)
         offsets = stated - some @ said.slopes(group).T
         left_out = (offsets[1:] - offsets[0]) / _NUDGE
@@ -64,14 +66,14 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
 
 
 def _nudged(window: Window, pose: Floats) -> tuple[Floats, Floats]:
-    """The tags and the pose as they are, and then after each of the ways in which the tags may yet move."""
+    """The shape and the pose as they are, and then after each way in which the shape may yet change."""
     dof, moves = window.group.dof, np.zeros((1, window.settled.fit.shape.size))
     if moves.size:
         own = window.settled.last.triangle[dof:-1, dof:-1]
         root = np.linalg.inv(own) if window.first_pinned else window.settled.shape_root(window.settled.near)
         moves = np.vstack([moves, _NUDGE * root.T])
-    points = window.points + moves[:, : window.points.size].reshape(len(moves), *window.points.shape)
-    return points, window.group.retract(pose, moves @ window.given.gains[-1, :, dof:-1].T)
+    shapes = window.settled.fit.shape + moves.reshape(len(moves), *window.settled.fit.shape.shape)
+    return shapes, window.group.retract(pose, moves @ window.given.gains[-1, :, dof:-1].T)
 
 
 def _in_frames(window: Window, frames: Floats, poses: Floats) -> Floats:

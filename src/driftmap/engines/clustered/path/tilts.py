@@ -2,10 +2,11 @@
 
 They are tested after the steps and sightings, against each other. An inclinometer as a whole is in doubt if
 it disagrees with its robot's prior or with the sums, or if none of its tilts has passed of late. Its tilts
-then go to the judge one by one, and the robot's own belief says when the doubt is over.
+then go to the judge one by one, until the sums or the robot's own belief bear them out.
 """
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,42 +19,51 @@ from driftmap.engines.clustered.path.issued import Issued, among, united
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.view import PathView
 from driftmap.gaussian.gate import gate
-from driftmap.model.arrays import Bools, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import within
 
 _CONTEXT = 600  # Poses on each side.
 _LONGEST_VERDICT = 3000  # Poses for which a belief's verdict stands. It is longer than between two solves.
 _MOST_DOUBTFUL = 16  # Of one candidate. Each is a pin, so any others are rejected.
 _MAJORITY = 2 / 3
-_STRAIN_ALARM = 1e-9
+# How often the sums may put a sound inclinometer in doubt, and how often fail to clear one.
+_STRAIN_ALARM, _RELAPSE = 1e-9, 0.01
+
+
+class _Test(NamedTuple):
+    """Of a candidate's own tilts, against those around them."""
+
+    agree: Bools
+    is_contested: bool  # Too few agree, or the robot's prior doesn't.
+    scale: float  # How many times their stated variance they show.
 
 
 def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> Screened:
+    """With verdicts on its tilts, and with those that pass in its fit."""
     if store.group.dim < 3 or screened.blames_steps:
         return screened
-    own = _tilts_of(store, screened.first, screened.last)
+    own, bare = _tilts_of(store, screened.first, screened.last), screened.settled
     own = own[~issued.has(own.seqs)]
-    is_sound, is_doubted, scale = np.zeros(0, np.bool_), False, 1.0
-    is_off, verdict = _standing(store, issued, view, screened.first) if len(own) else (False, None)
-    if len(own):
-        is_sound, is_doubted, scale = _tested(store, issued, screened, own)
-        is_doubted = not is_sound.any() and is_doubted if verdict else is_doubted or is_off
-    if (bare := screened.settled) and (
-        settled := _with(store, issued, view, bare, own[is_sound & (not is_doubted)])
-    ):
-        if (
-            settled.strain - bare.strain > scale * gate(2, _STRAIN_ALARM)
-            and is_sound.any()
-            and not is_doubted
-        ):
-            is_doubted, settled = True, _with(store, issued, view, bare, own[:0])
-        screened = replace(screened, settled=settled if settled.converged else None)
-    if not is_doubted:
-        return replace(screened, rejected=united(screened.rejected, own.seqs[~is_sound]))
-    asked = own.seqs[~_repeats(own)]
-    asked = asked[-1:] if verdict is False else asked[:: -(-len(asked) // _MOST_DOUBTFUL)]
-    rejected = united(screened.rejected, np.setdiff1d(own.seqs, asked))
-    return replace(screened, rejected=rejected, doubtful=united(screened.doubtful, asked))
+    if not len(own):
+        return replace(screened, settled=_with(store, issued, view, bare, own))
+    is_off, verdict = _standing(store, issued, view, screened.first)
+    agree, is_contested, scale = _tested(store, issued, screened, own)
+    settled = _with(store, issued, view, bare, own[agree])
+    is_sound = bool(verdict or not (is_off or is_contested))
+    if bare and settled and settled.near and settled.near[0].up is not None:
+        is_sound = settled.strain - bare.strain < scale * gate(2, _STRAIN_ALARM if is_sound else _RELAPSE)
+    if is_sound and agree.any():
+        return replace(screened, settled=settled, rejected=united(screened.rejected, own.seqs[~agree]))
+    asked = own.seqs[~_repeats(own) & (agree.any() or is_contested or is_off)]
+    if verdict is False:
+        asked = np.append(asked, own.seqs[agree])[-1:]
+    asked = asked[:: max(-(-len(asked) // _MOST_DOUBTFUL), 1)]
+    return replace(
+        screened,
+        settled=_with(store, issued, view, bare, own[:0]),
+        rejected=united(screened.rejected, np.setdiff1d(own.seqs, asked)),
+        doubtful=united(screened.doubtful, asked),
+    )
 
 
 def _tilts_of(store: Store, first: int, last: int) -> Tilts:
@@ -78,30 +88,34 @@ def _standing(store: Store, issued: Issued, view: PathView, number: int) -> tupl
     return True, view.judged_tilt[1] if have_failed(min(judged, number), 0) else None
 
 
-def _tested(store: Store, issued: Issued, screened: Screened, own: Tilts) -> tuple[Bools, bool, float]:
-    """Which of its own agree with those around; whether they are in doubt all the same; and their noise."""
+def _tested(store: Store, issued: Issued, screened: Screened, own: Tilts) -> _Test:
     first, span = screened.first, (screened.first - _CONTEXT, screened.last + _CONTEXT)
     start, chain = stretches.around(store, *span, first, lambda seqs: _is_plain(issued, seqs))
     a, b = stretches.unbroken(~is_lost(chain), first - start)
     chain = store.tilted(chain.part(a, b))
-    seqs, readings = chain.tilts.seqs, Readings.of(chain)
-    is_sound = issued.has(seqs) & _is_plain(issued, seqs)
-    agrees = readings.agreeing(is_sound, is_open := ~issued.has(seqs) & ~_repeats(chain.tilts))
-    is_new = is_sound.sum() < FEWEST
-    is_doubted = is_new and agrees.sum() < max(FEWEST, _MAJORITY * is_open.sum())
-    if not is_doubted and is_new and start + a == store.run_of(first)[0]:
-        is_doubted = _differ_from_prior(store, chain, readings, agrees)
-    return np.isin(own.seqs, seqs[agrees]), bool(is_doubted), readings.scale
+    seqs, is_open = chain.tilts.seqs, ~issued.has(chain.tilts.seqs) & ~_repeats(chain.tilts)
+    if not is_open.any():
+        return _Test(np.zeros(len(own), dtype=np.bool_), True, 1.0)
+    readings, is_sound = Readings.of(chain), issued.has(seqs) & _is_plain(issued, seqs)
+    agree = readings.agreeing(is_sound, is_open)
+    is_contested = bool(agree.sum() < FEWEST)
+    if not is_contested and is_sound.sum() < FEWEST:
+        prior = _up_by_prior(store, chain) if start + a == store.run_of(first)[0] else None
+        is_split = bool(agree.sum() < _MAJORITY * is_open.sum())
+        is_contested = readings.differ_from(agree, *prior) if prior else is_split
+    return _Test(
+        np.isin(own.seqs, seqs[agree]), is_contested or not np.isin(own.seqs, seqs).all(), readings.scale
+    )
 
 
-def _differ_from_prior(store: Store, chain: Chain, readings: Readings, some: Bools) -> bool:
-    """Of the pose that opens the chain's run."""
+def _up_by_prior(store: Store, chain: Chain) -> tuple[Floats, float] | None:
+    """In the frame of the pose that opens the chain's run, and its largest variance."""
     if not (prior := store.opening_prior(chain)):
-        return False
+        return None
     group, root = store.group, noise_roots([prior], store.group.dof)[0]
     up = group.rotation(group.normalised(np.array(prior.value)))[2]
-    sigma = np.linalg.norm(np.cross(up, np.eye(3)) @ np.linalg.inv(root)[3:], ord=2)
-    return bool(sigma < 1) and readings.differ_from(some, up, float(sigma) ** 2)
+    sigma = float(np.linalg.norm(np.cross(up, np.eye(3)) @ np.linalg.inv(root)[3:], ord=2))
+    return (up, sigma**2) if sigma < 1 else None
 
 
 def _repeats(tilts: Tilts) -> Bools:
@@ -114,13 +128,14 @@ def _repeats(tilts: Tilts) -> Bools:
     return copies
 
 
-def _with(store: Store, issued: Issued, view: PathView, bare: Settled, new: Tilts) -> Settled:
+def _with(store: Store, issued: Issued, view: PathView, bare: Settled | None, new: Tilts) -> Settled | None:
     """That fit, with the tilts that are summed and those new ones."""
 
     def holds(seqs: Ints) -> Bools:
         return within(issued.summed, seqs) & ~among(issued.rejected, seqs) | np.isin(seqs, new.seqs)
 
-    if not len(tilts := store.tilted(bare.fit.chain, holds).tilts):
+    if not bare or not len(tilts := store.tilted(bare.fit.chain, holds).tilts):
         return bare
     near = [view.surroundings.near(x.landmarks, True) or x for x in bare.near[:1]]
-    return bare.fit.tilted(tilts).settled(near=[*near, *bare.near[1:]])
+    settled = bare.fit.tilted(tilts).settled(near=[*near, *bare.near[1:]])
+    return settled if settled.converged else None
