@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse import csr_array
 from scipy.spatial import KDTree
 
 from driftmap.gaussian.factor import Claim, Kind
@@ -78,9 +79,7 @@ def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
     """Each of those stretches, giving way as the opposed claims need: as it best can, and by a shift."""
     dim, dof = solution.problem.group.dim, solution.problem.group.dof
     jacobian, residual = solution.whitened(opposed)
-    rows = starts_of(solution.problem.claim_rows[series])[:-1, None] + np.arange(dof)
-    effects = solution.sigma.between(jacobian, solution.whitened(series)[0])[:, rows.ravel()]
-    effects = effects.reshape(len(residual), len(series), dof).transpose(1, 0, 2)
+    effects = _effects(solution, jacobian, series)
     effects[np.abs(effects).max(axis=(1, 2)) < _NO_EFFECT] = 0
     shifts = roots_of(solution, series)[:, :, :dim]
     best, shifted = np.linalg.pinv(effects, rcond=1e-9), shifts @ np.linalg.pinv(effects @ shifts, rcond=1e-9)
@@ -92,6 +91,14 @@ def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
             Strained(series, gives * ((moves * (gives - moves)).sum(axis=1) < residual @ residual)[:, None])
         )
     return found
+
+
+def _effects(solution: Solution, jacobian: csr_array, stretches: Ints) -> Floats:
+    """By stretch: on those rows, of a sigma in each row of `roots_of`."""
+    rows = starts_of(solution.problem.claim_rows[stretches])[:-1, None] + np.arange(
+        solution.problem.group.dof
+    )
+    return solution.sigma.between(jacobian, solution.whitened(stretches)[0])[:, rows].transpose(1, 0, 2)
 
 
 def errors_of(solution: Solution, doubted: Strained) -> Iterator[tuple[Claim, Floats]]:
@@ -123,8 +130,7 @@ def _mends(growth: Growth, stretches: Ints, ways: Floats, opposed: Ints) -> bool
     """Whether the opposed claims would all pass, if one stretch were off by up to a column of its `ways`."""
     solution, dim = growth.state.solution, growth.problem.group.dim
     jacobian, residual = solution.whitened(spread(opposed, _NEIGHBOURS))
-    effects = solution.sigma.between(jacobian, solution.whitened(stretches)[0])
-    effects = effects.reshape(len(residual), len(stretches), -1).transpose(1, 0, 2)
+    effects = _effects(solution, jacobian, stretches)
     whiten = np.linalg.inv(
         np.linalg.cholesky(np.eye(len(residual)) + solution.sigma.between(jacobian, jacobian))
     )
