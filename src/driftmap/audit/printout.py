@@ -57,8 +57,11 @@ def _settling(report: Report) -> Iterator[Row]:
     yield "Radio groups", f"{len(groups)}, of {', '.join(groups[:_SHOWN])}{more}" if groups else "none"
     if report.stations:
         group = next((group for group in times.groups if report.stations[0] in group), [])
-        reached, vehicles = set(group) - set(report.stations), report.robots - len(report.stations)
-        yield "In reach of the portal", f"{len(reached)} of {vehicles} vehicles, at the end"
+        up = {robot for each in times.groups for robot in each} - set(report.stations)
+        yield (
+            "In reach of the portal",
+            f"{len(up & set(group))} of {len(up)} vehicles that were up at the end",
+        )
     if report.staleness.seconds:
         yield "Staleness in mid-shift", _spread(report.staleness.seconds, "s")
 
