@@ -77,6 +77,7 @@ class _Track:
     def __init__(self, group: Group, pose: int, t: float, frame: str, mean: Floats, spread: Floats) -> None:
         self.group, self.pose, self.t, self.frame, self.mean = group, pose, t, frame, mean
         self.spread, self.reckoned_s = spread, 0.0
+        self.pace: Floats | None = None  # The last step's move.
         self.drifts = np.zeros((group.dof, 1 + group.dof - group.dim))  # By the wheel, and by each gyro.
 
     def drive(self, steps: Sequence[Odometry], noise_scale: float) -> None:
@@ -87,6 +88,10 @@ class _Track:
             turns = group.adjoint(moves[backwards])
             noise[backwards] = turns @ noise[backwards] @ turns.mT
             moves[backwards] = group.inverse(moves[backwards])
+        leaps = np.diff(moves[:, :dim], axis=0, prepend=[moves[0, :dim] if self.pace is None else self.pace])
+        is_gross = (leaps**2).sum(axis=1) > 2 * _GROSS * np.einsum("nii->n", noise[:, :dim, :dim])
+        noise[is_gross, :dim, :dim] += leaps[is_gross, :, None] * leaps[is_gross, None]  # It may be a slip.
+        self.pace = moves[-1, :dim]
         path = np.vstack([group.identity(), group.accumulate(moves)])
         carried = group.adjoint(group.between(path[-1], path))
         spans_s = np.diff([self.t, *(m.t for m in steps)]).clip(0.0, np.pi / GYRO_RAD_PER_S)

@@ -4,13 +4,17 @@ They may rest on an earlier solve, so until the robot is settled only their erro
 poses of the robot and of those in its reach must be the newest, near the batch's, and not much wider.
 """
 
+from itertools import pairwise
+
 import numpy as np
 
+from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.compare import Finding, framed, note_distances, note_ratios, sigma_ratios
 from driftmap.audit.observed import Query
 from driftmap.audit.solving.problem import UNKNOWN
 from driftmap.audit.solving.solution import Solution
-from driftmap.model.answers import LastPoseJson, PoseJson, RobotsJson
+from driftmap.audit.tables import Kind
+from driftmap.model.answers import LastPoseJson, PoseJson, RobotsJson, Snapshot
 from driftmap.model.beliefs import Estimates
 
 Newest = PoseJson | RobotsJson
@@ -21,7 +25,23 @@ def poses_in(reply: Newest) -> list[PoseJson] | list[LastPoseJson]:
     return [reply] if isinstance(reply, PoseJson) else reply.robots
 
 
-def note(finding: Finding, query: Query, reply: Newest, solution: Solution) -> None:
+def on_other_evidence(auditor: Auditor, snapshot: Snapshot) -> set[int]:
+    """The robots whose last pose may rest on more than this evidence uses, so that its batch is no bound.
+
+    A peer's word may come before one of its steps. An earlier solve may have used a prior or survey.
+    """
+    included, found = snapshot.evidence.included, set()
+    logs = auditor.logs({robot: int(ranges.max()) for robot, ranges in included.items()})
+    for robot, ranges in included.items():
+        gaps = (logs[robot].kinds[last + 1 : first] for (_, last), (first, _) in pairwise(ranges.tolist()))
+        if robot != snapshot.robot and any(Kind.ODOMETRY in kinds for kinds in gaps):
+            found.add(robot)
+    if any(logs[x].kinds[seq] in (Kind.PRIOR, Kind.SURVEY) for x, seq in snapshot.evidence.rejected.tolist()):
+        found.add(snapshot.robot)
+    return found
+
+
+def note(finding: Finding, query: Query, reply: Newest, solution: Solution, unjudged: set[int]) -> None:
     group, variables, given = solution.group, solution.variables, {x.robot: x for x in poses_in(reply)}
     bound = (
         [] if query.snapshot.settled_s is None else [x for x in query.peers if variables.pose_count(x) > 1]
@@ -31,7 +51,7 @@ def note(finding: Finding, query: Query, reply: Newest, solution: Solution) -> N
             finding.faults.append(f"is settled, and its {query.call} query lacks robot {robot}'s newest pose")
     for robot, pose in given.items():
         one = Estimates(np.array([pose.id]), [pose.frame], np.array([pose.mean]), np.array([pose.covariance]))
-        if (found := variables.poses(robot, one.ids))[0] == UNKNOWN:
+        if (found := variables.poses(robot, one.ids))[0] == UNKNOWN or robot in unjudged.difference(bound):
             continue  # Word of a pose may come before its measurements.
         faults = finding.faults if robot in bound else []  # A later solve may have untied its frame.
         for part in framed("pose", one, found, (group.size, group.dof), solution, faults):

@@ -143,3 +143,16 @@ def test_the_newest_pose_covers_false_steps_that_no_solve_has_seen_yet(false, as
         table.run_until(at_s)
         miss = np.subtract((pose := table.pose(0)).mean, [at_s, 0, 0])
         assert pose.reckoned_s and miss @ np.linalg.solve(pose.covariance, miss) < 16
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a solve tests a prior")
+def test_the_newest_pose_covers_a_false_prior_before_the_next_solve():
+    surveys = [
+        Survey(seq=0, t=0, landmark=x, value=tag_at(2, x).tolist(), sigma=[0.005] * 2) for x in range(3)
+    ]
+    table = Table(
+        {0: renumbered([replace(PRIOR, value=[0.0, 3.0, 0.0]), *surveys, *drive(2, 99, reach_m=20)])}
+    )
+    table.run_until(2)
+    pose = table.pose(0)
+    assert abs(pose.mean[1]) < 4 * pose.covariance[1][1] ** 0.5
