@@ -36,7 +36,7 @@ def test_an_answer_may_widen_by_the_drift_between_surveys_and_not_by_three_times
     fleet.run_shift()
     assert fleet.settle(30.0) is not None
     answers = ask_all(fleet)
-    assert (answers[0].snapshot().noise_scale > 2) == bool(bias)
+    assert (Auditor(source.measurements).examine(answers[0].snapshot()).median_ratio > 1.2) == bool(bias)
     fair, inflated = (
         promises.converged(Auditor(source.measurements), some, fleet.acknowledged, fleet.live_links())
         for some in (answers, [widened(answer, 3.0) for answer in answers])

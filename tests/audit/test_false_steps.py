@@ -86,6 +86,5 @@ def test_a_false_survey_excuses_wide_error_bars_only_if_a_slip_would_have_the_sa
     assert [holds(1.0), holds(100.0 if excused else 2.0)] == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are rejected, and then covered")
 def test_three_true_closures_win_against_odometry_that_understates_its_noise():
     assert faults(Lap(understated=10, every=20, seed=1)) == []

@@ -30,7 +30,6 @@ def test_error_bars_cover_the_truth_where_a_true_claim_is_rejected(dim, seed, mi
     assert belief.rejected <= false or worlds.worst_sigmas(belief, tags) < 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each short loop passes its test by itself")
 def test_error_bars_cover_wheels_that_are_a_hundredth_too_big_on_one_of_two_robots_without_tags():
     claims = [edge((robot, 1), Kind.DOUBTFUL, MINE, (robot, 0), 0.0) for robot in (0, 1)]
     for n in range(20):

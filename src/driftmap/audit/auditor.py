@@ -16,10 +16,12 @@ from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of, redirected
 from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
+from driftmap.audit.solving.calibration import Loads, errors_of, loads_of
 from driftmap.audit.solving.normal import UnsolvableError
-from driftmap.audit.solving.problem import pooled, pose_named, used_of
+from driftmap.audit.solving.problem import MINE, pooled, pose_named, used_of
 from driftmap.audit.solving.solution import SOLVED_M, Solution
 from driftmap.audit.streamed.abstract import abstracts, body_of, frames_in, pose_ids_in, whole
+from driftmap.audit.streamed.condense import own_problem
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import Desks, LocalDesks, ask
 from driftmap.audit.streamed.plan import Wanted, named_by_links
@@ -29,6 +31,7 @@ from driftmap.audit.streamed.solver import Streamer
 from driftmap.audit.suspects import Suspects, suspects_in
 from driftmap.audit.tables import ANCHORS, BULK, OUTLINED, TO_PEERS, Kind, Log, Table, read_log
 from driftmap.model.answers import Snapshot
+from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.source import Truth, truth_about
 from driftmap.system.cores import in_parallel
@@ -188,6 +191,9 @@ class Auditor:
             findings = self._compare(snapshots, None)
         else:
             findings = self._examine_plainly(list(map(whole, snapshots)), entry)
+            if (solution := entry.solution) and solution.errors is None and any(x.is_wide for x in findings):
+                self.calibrate(evidence, solution)
+                findings = self._compare(list(map(whole, snapshots)), solution)
         faults = faults_of(evidence, self.logs(lasts_of(evidence)), self._unlogged)
         for finding in findings:
             finding.faults[:0] = faults
@@ -202,6 +208,18 @@ class Auditor:
         entry.second_starts += 1
         first, entry.solution = entry.solution, self._plain(snapshots[0].evidence, strays, entry.solution)
         return findings if entry.solution is first else self._compare(snapshots, entry.solution)
+
+    def calibrate(self, evidence: Evidence, solution: Solution) -> None:
+        """Finds the `errors` of the evidence's plain solution."""
+        variables = solution.variables
+
+        def loads(log: Log) -> tuple[Ints, Loads]:
+            own = own_problem(log, evidence, solution.centre, _NO_IDS)
+            poses = variables.poses(log.robot, own.variables.pose_ids[log.robot])
+            at = np.r_[MINE, poses, variables.landmarks(own.variables.landmark_ids)]
+            return solution.triangle.columns[at].ravel(), loads_of(own, solution.state[at])
+
+        solution.errors = errors_of(solution.triangle, map(loads, self.whole_logs(evidence)), solution.fit)
 
     def suspects(self, evidence: Evidence, solution: Solution) -> Suspects:
         """`solution` is the evidence's."""

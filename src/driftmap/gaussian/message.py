@@ -27,6 +27,8 @@ class Gaussian:
     information: Floats | None  # Λ. None for a message with η alone.
     vector: Floats  # η
     pins: Mapping[PoseKey, Floats] = field(default_factory=dict)
+    bias: Floats | None = field(default=None, kw_only=True)  # The part of η that is due to a `Calibration`.
+    excess: float = field(default=0.0, kw_only=True)  # η's covariance beyond Λ, in times Λ.
     up: Floats | None = field(default=None, kw_only=True)  # The vertical in that frame, if it has tilts.
 
     @property
@@ -43,6 +45,7 @@ class Gaussian:
         size = (width := with_up(points, up).size) + dof * len(pins)
         information, vector, columns = np.zeros((size, size)), np.zeros(size), np.arange(size)
         of_pins = dict(zip(pins, columns[width:].reshape(-1, dof), strict=True))
+        bias, excess = np.zeros(size), max(message.excess for message in messages)
         for message in messages:
             places = np.searchsorted(landmarks, message.landmarks)
             at = columns[: points.size].reshape(points.shape)[places].ravel()
@@ -50,13 +53,15 @@ class Gaussian:
             at = np.concatenate([at, of_up, *(of_pins[key] for key in message.pins)])
             points[places] = message.points
             vector[at] += message.vector
+            bias[at] += 0.0 if message.bias is None else message.bias
             information[at[:, None], at] += 0.0 if message.information is None else message.information
-        return Gaussian(landmarks, points, information, vector, pins, up=up)
+        return Gaussian(landmarks, points, information, vector, pins, up=up, bias=bias, excess=excess)
 
     def reciprocal(self) -> "Gaussian":
         """The message that takes this one out of a product."""
         information = None if self.information is None else -self.information
-        return replace(self, information=information, vector=-self.vector)
+        bias = None if self.bias is None else -self.bias
+        return replace(self, information=information, vector=-self.vector, bias=bias)
 
     def marginal(self, landmarks: Ints, keeps_up: bool = False) -> "Gaussian":
         """Eliminates the others, o: Λ = Λkk − Λko Λoo⁺ Λok, η = ηk − Λko Λoo⁺ ηo."""

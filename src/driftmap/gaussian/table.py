@@ -35,3 +35,5 @@ class Table:
     vector: Floats  # η, (n,)
     pairs: Ints  # (m, 2): where Λ's entries are, as i ≤ j, in lexical order.
     information: Floats  # (m,)
+    # (n, 2): the part of η that is due to the sensors' calibration, and η's variance beyond Λ's diagonal.
+    flaws: Floats | None = None

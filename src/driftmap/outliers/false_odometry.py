@@ -17,7 +17,7 @@ from driftmap.gaussian.ragged import ints, starts_of
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Ints
 from driftmap.outliers.debiasing import restated, select_despite_bias
-from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, TIE
+from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, FOLLOWER, TAG, TIE
 from driftmap.outliers.gating.strain import Strained, freed_of
 from driftmap.outliers.hypotheses.conflicts import Conflict, OtherAnswers
 from driftmap.outliers.hypotheses.stretches import MOST_UNDERSTATED, Rival, errors_of, giving, roots_of
@@ -37,7 +37,9 @@ def select_despite_odometry(problem: Problem) -> Selection:
         claims = [replace(x, is_broken=True) if at in cut else x for at, x in enumerate(problem.claims)]
         other = select_despite_bias(broken := Problem(problem.group, claims))
         noisier = _noisier(problem, rival)
-        if noisier and noisier.cost + ANCHOR < min(best.cost, other.cost + rival.price + TIE):
+        # Closures that no one motion mends are not one false run, though they lie in a row.
+        apart = (CLOSURE - FOLLOWER) * (not other.solution.inside[rival.opposed].all())
+        if noisier and noisier.cost + TAG < min(best.cost + apart, other.cost + rival.price + TIE):
             best = noisier
             break
         # To leave a frame in two, it must save a whole mistake, and the claims that it failed.

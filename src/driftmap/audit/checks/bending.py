@@ -18,14 +18,21 @@ _UNLIKELY = 1e-3
 
 
 def bent_ratios(solution: Posterior, variables: Ints, origin: int, covariances: Floats) -> Floats:
-    """For each of the batch's covariances, the geometric mean of the sigma ratios that bending makes."""
+    """For each of the batch's covariances, the geometric mean of the sigma ratios that bending makes.
+
+    That includes what the sensors' calibration needs, and the bending of that.
+    """
     dim, size = solution.group.dim, covariances.shape[1]
-    poses = covariances if size > dim else nearest_poses(solution, variables, origin)
+    hosts = variables if size > dim else _nearest(solution, variables, origin)
+    poses = covariances if size > dim else solution.covariances(hosts, origin)
     # The term goes with the square of the real variance, which may be below the stated.
     turns_rad2 = np.einsum("nii->n", poses[:, dim:, dim:]) * _most_variance(solution) ** 2
-    position, bent = covariances[:, :dim, :dim], covariances + _ZERO_VARIANCE * np.eye(size)
-    across = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position
+    turns_rad2 += np.einsum("nii->n", solution.miscalibration(hosts, origin)[:, dim:, dim:])
+    bent = covariances + _ZERO_VARIANCE * np.eye(size)
     plain = np.linalg.slogdet(bent)[1]
+    bent += solution.miscalibration(variables, origin)[:, :size, :size]
+    position = bent[:, :dim, :dim]
+    across = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position
     bent[:, :dim, :dim] += _MEAN_SQUARE * np.minimum(turns_rad2, 1.0)[:, None, None] * across
     return np.exp((np.linalg.slogdet(bent)[1] - plain) / (2 * size))
 
@@ -41,9 +48,14 @@ def _most_variance(solution: Posterior) -> float:
 
 def nearest_poses(solution: Posterior, landmarks: Ints, origin: int) -> Floats:
     """A landmark has no heading, so it takes the covariance of the nearest among a sample of poses."""
-    dim, dof, poses = solution.group.dim, solution.group.dof, solution.sampled_poses()
+    poses, which = np.unique(_nearest(solution, landmarks, origin), return_inverse=True)
+    return solution.covariances(poses, origin)[which]
+
+
+def _nearest(solution: Posterior, landmarks: Ints, origin: int) -> Ints:
+    dim, poses = solution.group.dim, solution.sampled_poses()
     poses = poses[solution.ties.tied(poses, origin)]
     if not len(poses):
-        return np.zeros((len(landmarks), dof, dof))
+        return np.full(len(landmarks), origin)
     nearest = KDTree(solution.state[poses, :dim]).query(solution.state[landmarks, :dim])[1]
-    return solution.covariances(poses, origin)[nearest]
+    return poses[nearest]

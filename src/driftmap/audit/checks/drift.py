@@ -1,6 +1,6 @@
-"""How much further the paths drift between priors and surveys than their sigmas allow.
+"""How much further the paths drift between priors and surveys than their sigmas and calibration allow.
 
-Biased odometry hardly shows in the overall fit, which sightings make up. It shows in how far each anchor is
+Poor odometry hardly shows in the overall fit, which sightings make up. It shows in how far each anchor is
 from where all the other measurements put it.
 """
 
@@ -9,20 +9,26 @@ from collections.abc import Mapping
 import numpy as np
 from scipy.special import chdtri
 
-from driftmap.audit.checks.residuals import CONTRADICTED, predictions
+from driftmap.audit.checks.residuals import CONTRADICTED, predictions, testable
 from driftmap.audit.solving.solution import Solution
 from driftmap.audit.tables import Kind, Table
+from driftmap.model.arrays import Floats
 
 _SAMPLE = 60
 _LEAST_REDUNDANCY = 1e-7  # Along an axis with less, nothing but the anchor holds its variable.
 
 
-def drift_of(anchors: Mapping[Kind, Table], solution: Solution) -> float:
-    """In sigma, from those that the solution uses. It is 1 unless honest noise can't explain them."""
+def drift_of(anchors: Mapping[Kind, Table], solution: Solution, errors: Floats | None = None) -> float:
+    """In sigma, from those that the solution uses. It is 1 if honest noise and `errors` explain them."""
     squares, freedom = 0.0, 0
+    moves = np.zeros((len(solution.state), solution.group.dof)) if errors is None else errors[..., 0]
     for kind, table in anchors.items():
         sample = table.where(np.linspace(0, len(table) - 1, min(_SAMPLE, len(table))).astype(np.int64))
-        for _, residual, predicted in predictions(kind, sample, solution):
+        factors = testable(kind, sample, solution)[0]
+        slopes = factors.linearised(solution.group, solution.state)[2]
+        explained = np.einsum("nij,nj->ni", slopes, moves[factors.b, : slopes.shape[2]])
+        for (_, stated, predicted), known in zip(predictions(kind, sample, solution), explained, strict=True):
+            residual = stated - known
             left, axes = np.linalg.eigh(np.eye(len(residual)) - predicted)
             tested = left > _LEAST_REDUNDANCY
             squares += float(((residual @ axes)[tested] ** 2 / left[tested]).sum())

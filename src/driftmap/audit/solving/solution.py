@@ -63,6 +63,8 @@ class Posterior(Optimum, ABC):
     last_step_m: float
     # The variables that ranges alone hold, and how far off a mirror image or an arc fits about as well.
     ambiguous: dict[int, float] = field(default_factory=dict, kw_only=True)
+    # By variable, the columns of `calibration.errors_of`. They are found only once an answer looks wide.
+    errors: Floats | None = field(default=None, kw_only=True)
 
     @property
     @abstractmethod
@@ -97,6 +99,14 @@ class Posterior(Optimum, ABC):
             covariances += for_origin @ marginals[origin] @ for_origin.swapaxes(1, 2)
         covariances[variables == origin] = 0.0
         return covariances
+
+    def miscalibration(self, variables: Ints, origin: int) -> Floats:
+        """What honest error bars add to `covariances`."""
+        own, for_origin = self.slopes(variables, origin)
+        if self.errors is None:
+            return np.zeros_like(own)
+        moves = own @ self.errors[variables] + for_origin @ self.errors[origin]
+        return moves @ moves.mT
 
     def sampled_poses(self) -> Ints:
         last = self.variables.first_landmark

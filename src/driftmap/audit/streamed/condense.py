@@ -11,6 +11,7 @@ import numpy as np
 from scipy import sparse
 
 from driftmap.audit.solving import kernels
+from driftmap.audit.solving.calibration import Loads, loads_of
 from driftmap.audit.solving.descent import Descent
 from driftmap.audit.solving.normal import Normal, UnsolvableError, columns_of, packed, unpacked
 from driftmap.audit.solving.problem import (
@@ -99,6 +100,7 @@ class Condensed:
     starts: Ints  # A triangle over the shared columns, as in `kernels`.
     rows: kernels.Rows
     schur: Floats  # Its entries, and then its diagonal.
+    loads: Loads | None = None  # On the shared columns, if they are asked for.
 
 
 @dataclass
@@ -143,7 +145,7 @@ class Columns:
 
 
 def condense(
-    problem: Problem, kept: Ints, values: Floats, free: Bools, shared: Bools
+    problem: Problem, kept: Ints, values: Floats, free: Bools, shared: Bools, with_loads: bool = False
 ) -> tuple[Condensed, Columns]:
     """The last three describe the `kept` pose ids and then the robot's landmarks. A NaN value is unknown."""
     variables = problem.variables
@@ -167,9 +169,23 @@ def condense(
         starts[stop:] - split,
         rows[split:] - np.int32(stop),
         np.r_[factor[split:], pivots[stop:]],
+        _passed_on(loads_of(problem, state), columns, starts, rows, factor, pivots[:stop])
+        if with_loads
+        else None,
     )
     own = rows[first:] - np.int32(hidden), factor[first:split].copy(), pivots[hidden:stop].copy()
     return part, Columns(outer_columns, starts[hidden:] - first, *own)
+
+
+def _passed_on(
+    loads: Loads, columns: Ints, starts: Ints, rows: kernels.Rows, factor: Floats, pivots: Floats
+) -> Loads:
+    """With the columns of those pivots eliminated."""
+    forces = np.array([packed(columns, force.reshape(columns.shape)) for force in loads.forces.T])
+    for force in forces:
+        kernels.forward(starts[: len(pivots) + 1], rows, factor, force)
+    own = forces[: len(loads.scores), : len(pivots)]
+    return Loads(forces[:, len(pivots) :].T, loads.information - own / pivots @ own.T, loads.scores)
 
 
 def _filled_in(problem: Problem, known: Ints, values: Floats) -> Floats:

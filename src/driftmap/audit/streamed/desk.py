@@ -133,7 +133,7 @@ class Desk:
         log = self._log(request.robot, int(request.evidence.included[request.robot].max()) + 1)
         problem = own_problem(log, request.evidence, request.centre, request.kept)
         part, self._columns[request.robot] = condense(
-            problem, request.kept, request.values, request.free, request.shared
+            problem, request.kept, request.values, request.free, request.shared, request.with_loads
         )
         return part
 

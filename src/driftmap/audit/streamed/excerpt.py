@@ -61,12 +61,12 @@ def excerpt_of(overview: Overview, request: Comparing, columns: Columns | None) 
     held = np.sort(overview.held[:, 0] * len(variables) + overview.held[:, 1] + count)
     nothing = np.empty((0, group.dof, group.dof))
     own_columns = columns if len(rows) else None
-    crosses = {
-        int(np.searchsorted(numbers, origin)): merged(
-            common, own_columns.pull(False, moves, rows) if own_columns else nothing
-        )
-        for origin, (common, moves) in request.crosses.items()
-    }
+
+    def followed(common: Floats, moves: Floats) -> Floats:
+        own = own_columns.pull(False, moves, rows) if own_columns else common[:0]
+        return merged(common, own)
+
+    crosses = {int(np.searchsorted(numbers, at)): followed(*both) for at, both in request.crosses.items()}
     return Excerpt(
         group,
         variables,
@@ -81,4 +81,5 @@ def excerpt_of(overview: Overview, request: Comparing, columns: Columns | None) 
         crosses,
         np.searchsorted(numbers, posts.variables),
         Sharp(overview.bounds_only, overview.sharp),
+        errors=followed(*request.errors) if request.errors else None,
     )

@@ -104,6 +104,7 @@ class Condensing(Request[Condensed]):
     values: Floats
     free: Bools
     shared: Bools
+    with_loads: bool = False
 
 
 class Pushing(Request[Floats]):
@@ -157,6 +158,7 @@ class Comparing(Request[Finding]):
     inverse: Floats  # The covariance at each entry of the robot's Schur complement.
     # By origin: its covariance with the overview's variables, and with the robot's shared columns.
     crosses: dict[int, tuple[Floats, Floats]]
+    errors: tuple[Floats, Floats] | None = None  # A posterior's, likewise.
 
 
 AnyRequest = (

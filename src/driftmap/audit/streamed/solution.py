@@ -13,6 +13,7 @@ from driftmap.audit.solving.problem import UNKNOWN
 from driftmap.audit.solving.solution import Function, Optimum, Sharp, Solution
 from driftmap.audit.solving.ties import Rigid
 from driftmap.audit.streamed.abstract import body_of, frames_in
+from driftmap.audit.streamed.condense import Condensed
 from driftmap.audit.streamed.coupled import VARIANCE_SHARE, Coupled
 from driftmap.audit.streamed.desks import Desks, ask
 from driftmap.audit.streamed.plan import Plan
@@ -48,6 +49,7 @@ class StreamedSolution(Solution):
     spread: Spread
     coupled: Coupled
     suspects: Suspects  # Among the odometry and the sightings, which stay at the desks.
+    loaded: Callable[[], dict[int, Condensed]]  # Condenses the logs again, as they are, with their loads.
 
     @property
     def is_exact(self) -> bool:
@@ -96,6 +98,9 @@ class StreamedSolution(Solution):
         bounds leave no doubt, a sample shows their slack.
         """
         findings, deadline_s = self._compare(snapshots, final), time.monotonic() + proving_s
+        if final and self.errors is None and any(finding.is_wide for finding in findings):
+            self.errors = self.spread.errors(self.loaded(), self.fit)
+            findings = self._compare(snapshots, final)
         rows = sum(f.root.shape[0] * f.root.shape[1] for f in self.plan.iterated)
         samples = min(samples, max(_SAMPLED_ROWS // max(rows, 1), _FEWEST_SAMPLES))
         if rows and final and not any(f.unproven for f in findings):
@@ -152,7 +157,10 @@ class StreamedSolution(Solution):
                 )
         own = variables.first_pose.get(robot, 0) + np.arange(len(variables.pose_ids.get(robot, ())))
         count, inverse = variables.pose_count(robot), self.spread.inverse_for(robot)
-        return Comparing(robot, body_of(snapshot), final, count, self._poses(own), inverse, crosses)
+        errors = None
+        if self.errors is not None:
+            errors = self.errors[common], self.spread.on_columns_of(robot, self.errors)
+        return Comparing(robot, body_of(snapshot), final, count, self._poses(own), inverse, crosses, errors)
 
     def _poses(self, variables: Ints) -> Poses:
         bodies, ties = self.plan.bodies[variables], self.ties

@@ -137,7 +137,13 @@ class Streamer:
         return state
 
     def _condense(
-        self, what: str, own: Mapping[int, Evidence], plan: Plan, state: Floats, free: Bools
+        self,
+        what: str,
+        own: Mapping[int, Evidence],
+        plan: Plan,
+        state: Floats,
+        free: Bools,
+        loads: bool = False,
     ) -> dict[int, Condensed]:
         """Also fills in the unknown values of `state`. `free` is by shared variable."""
 
@@ -145,7 +151,9 @@ class Streamer:
             outer, kept = plan.outer[robot], plan.direct.variables.pose_ids[robot]
             shared, moving = plan.is_shared[outer], np.ones((len(outer), free.shape[1]), dtype=bool)
             moving[shared] = free[plan.top_of(outer[shared])]
-            return Condensing(robot, own[robot], plan.direct.centre, kept, state[outer], moving, shared)
+            return Condensing(
+                robot, own[robot], plan.direct.centre, kept, state[outer], moving, shared, loads
+            )
 
         self.say(f"condensing {len(own)} logs: {what}")
         parts = dict(zip(own, ask(self.desks, map(request, own)), strict=True))
@@ -184,6 +192,7 @@ class Streamer:
             spread=spread,
             coupled=coupled,
             suspects=suspects,
+            loaded=lambda: self._condense("the sensors' calibration", own, plan, state, free, loads=True),
         )
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from scipy import sparse
 
 from driftmap.audit.solving import kernels
+from driftmap.audit.solving.calibration import errors_of
 from driftmap.audit.solving.normal import Factoriser, Normal, columns_of
 from driftmap.audit.streamed.condense import Condensed
 from driftmap.audit.streamed.desks import Desks, ask
@@ -64,6 +65,10 @@ class Spread:
         moves[shared], is_own[shared] = vectors[top.columns[plan.top_of(wanted[shared])]], False
         _as_rows(moves)[is_own] = _as_rows(np.concatenate([moves[:0], *ask(self._desks, pulls)]))
         return moves
+
+    def errors(self, parts: Mapping[int, Condensed], fit: float) -> Floats:
+        """As in a posterior, by shared variable."""
+        return errors_of(self.top, ((self._places[r], x.loads) for r, x in parts.items() if x.loads), fit)
 
     def inverse_for(self, robot: int) -> Floats:
         """M⁻¹ at the entries of the robot's Schur complement."""

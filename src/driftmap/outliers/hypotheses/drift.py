@@ -1,28 +1,21 @@
-"""Keeps true surveys and priors when the odometry between them is biased.
+"""Keeps true surveys and priors when the paths between them drift in a way that no calibration explains.
 
-A gyro's bias or a wrong wheel radius makes paths drift further than their sigmas allow, and then many surveys
-fail at once. Two explanations are compared, by twice the negative logarithm of their likelihoods. Either each
-that fails is a mistake, and costs its limit; or there is one mistake, in the drift, and every χ² is s times
-what was expected, so that n degrees of freedom cost Σχ² / s + n · log s. The second wins only if the ones
-that passed fit badly too, or if the paths show a bias that explains those that fail (see `bias`).
+Then many fail at once. Two explanations are compared, by twice the negative logarithm of their likelihoods.
+Either each that fails is a mistake, and costs its limit; or there is one mistake, in the drift, and every χ²
+is s times what was expected, so that n degrees of freedom cost Σχ² / s + n · log s.
 """
 
 import numpy as np
 
 from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Bools
-from driftmap.outliers.gating.growth import MARGIN, MOST_FAILURES, Growth
+from driftmap.outliers.gating.growth import Growth
 from driftmap.outliers.gating.noise import MAX_SCALE_IF_GAUSSIAN
-from driftmap.outliers.hypotheses.bias import excused
 
 ROUNDS = 3
 
 
 def is_plausible(growth: Growth) -> bool:
-    return _may_cost_less(growth) or bool(excused(growth, _anchors(growth) & growth.state.failed).any())
-
-
-def _may_cost_less(growth: Growth) -> bool:
     """Whether drift could be the better explanation, if it took in all that fail as cheaply as the best."""
     state, anchors = growth.state, _anchors(growth)
     if not (failed := anchors & state.failed).any():
@@ -37,28 +30,8 @@ def _may_cost_less(growth: Growth) -> bool:
 
 def allow_for(growth: Growth) -> None:
     """Sets the growth's `drift`, and grows it further, if that explains the data better."""
-    if _may_cost_less(growth):
-        _try_drift(growth)
-    failed = _anchors(growth) & growth.state.failed
-    if (true := excused(growth, failed)).any():
-        _take_in(growth, true, failed & ~true)
-
-
-def _take_in(growth: Growth, true: Bools, false: Bools) -> None:
-    """With as much drift as they need."""
-    anchors, before = _anchors(growth), growth.checkpoint()
-    growth.drift, growth.failures[:] = MAX_SCALE_IF_GAUSSIAN, MOST_FAILURES * false
-    growth.settle()
-    growth.state.test_those_in()
-    kept, chi2 = anchors & growth.state.on, growth.state.tests.chi2
-    if not (kept & true).any():
-        growth.restore(before)
+    if not is_plausible(growth):
         return
-    needed = max(chi2[kept].sum() / growth.rows[kept].sum(), (chi2 / growth.limit)[kept].max() / MARGIN)
-    growth.drift = float(np.clip(needed, 1.0, MAX_SCALE_IF_GAUSSIAN))
-
-
-def _try_drift(growth: Growth) -> None:
     anchors, before, scale = _anchors(growth), growth.checkpoint(), growth.scale
     to_beat, growth.drift = _as_mistakes(growth, anchors), MAX_SCALE_IF_GAUSSIAN
     for _ in range(ROUNDS):
@@ -71,7 +44,10 @@ def _try_drift(growth: Growth) -> None:
         if not (growth.state.on & (growth.ratios() > 1)).any():
             break
     mistakes = growth.limit[anchors & ~kept].sum() + gate(growth.problem.group.dim)
-    if not _cost(chi2 / scale, rows) + mistakes < to_beat or not (kept & before.state.failed).any():
+    # One false prior would set the drift by its own score. So it takes two, unless the rest show it too.
+    rest = anchors & before.state.on
+    witnesses = 1 if before.state.tests.chi2[rest].sum() > scale * gate(int(growth.rows[rest].sum())) else 2
+    if not _cost(chi2 / scale, rows) + mistakes < to_beat or (kept & before.state.failed).sum() < witnesses:
         growth.restore(before)
 
 

@@ -28,7 +28,6 @@ def test_the_right_size_is_covered():
     assert worst_sigmas(1.0, poses=60, own_poses=60, reach_m=5.0) < 6
 
 
-@still_open("it takes three spans between tags to name a robot")
 def test_one_that_shows_in_only_two_spans_is_covered():
     assert worst_sigmas(1.1, poses=60, own_poses=60, reach_m=5.0) < 6
 

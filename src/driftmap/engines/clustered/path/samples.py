@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from driftmap.engines.clustered.contract import Forces
+from driftmap.engines.clustered.path.calibrating import blocks_behind
 from driftmap.engines.clustered.path.pins import force_checksums
 from driftmap.engines.clustered.path.segments import Linear, Response, Segment, Segments
 from driftmap.model.arrays import Ints
@@ -40,7 +41,8 @@ def of_block(segments: Segments, forces: Forces, at: int, numbers: Ints) -> OfBl
     for first, last in segments.spans(block.first, block.end):
         if len(some := numbers[(first <= numbers) & (numbers <= last)]):
             start, window = segments.window(first, last)
-            packed.append((linear := Linear.of(window)).packed(start, (first, last), some, forces))
+            linear = segments.covering(Linear.of(window), first)
+            packed.append(linear.packed(start, (first, last), some, forces))
             responses.append(linear.response(some - start))
             least, most = min(least, start), max(most, start + len(window.poses) - 1)
     return OfBlock(packed, responses, least, most)
@@ -110,7 +112,8 @@ class Samples:
         numbers = np.arange(block.first + -block.first % step, block.end + 1, step)
         made, responses, least, most = of_block(segments, forces, at, numbers)
         self._shelf.put(at, _encode(made))
-        blocks = store.block_of(least), store.block_of(most + 1)
+        behind, ahead = blocks_behind(at)
+        blocks = min(store.block_of(least), behind), max(store.block_of(most + 1), ahead)
         seqs = [
             seq for near in store.blocks[blocks[0] : blocks[1] + 1] for seq in near.seqs[:1] + near.seqs[-1:]
         ]

@@ -13,9 +13,11 @@ import numpy as np
 
 from driftmap.engines.clustered.chain import kernels
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.sensitivity import Sensitivity
 from driftmap.engines.clustered.chain.window import Window, grown
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import stretches
+from driftmap.engines.clustered.path.calibrating import calibration_at
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.store import Store
 from driftmap.geometry import Group
@@ -148,6 +150,14 @@ class Segments:
         return zip(
             (first + np.flatnonzero(starts)).tolist(), (first + np.flatnonzero(stops)).tolist(), strict=True
         )
+
+    def covering(self, linear: Linear, number: int) -> Linear:
+        """With spreads that cover what the calibration at that pose does to each, given the variables."""
+        known, window = calibration_at(self.store, self.issued, number), linear.window
+        if known.is_sound:
+            return linear
+        shifts = Sensitivity(window.settled.fit).shifts(window.given, known.errors)[..., None]
+        return linear._replace(spreads=known.variance * linear.spreads + shifts @ shifts.mT)
 
     def window(self, first: int, last: int) -> tuple[int, Window]:
         """Around a segment, and the number of its first pose."""

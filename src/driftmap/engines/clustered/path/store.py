@@ -9,7 +9,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from math import inf
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import msgspec
 import numpy as np
@@ -102,6 +102,7 @@ class Store:
         self._read_log, self._shelf = read_log, Shelf(open_scratch)
         self._loaded: OrderedDict[int, _Loaded] = OrderedDict()
         self._runs = [block.start for block in blocks if block.opens]
+        self.calibrations: dict[int, Any] = {}  # What `calibrating` has worked out, by block.
 
     @property
     def newest(self) -> int:

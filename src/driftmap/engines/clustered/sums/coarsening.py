@@ -108,7 +108,9 @@ def _rounded(table: WholeTable, entries: Floats, best: Floats, rule: Rule, is_jo
     nominal[rows] = np.ldexp(np.rint(np.ldexp(nominal[rows], -exponents)), exponents)
     vector[rows] += information @ (best - nominal)[rows] - exact @ (best - table.nominal)[rows]
     all_coarseness[rows], kept = coarseness, information[i, j] != 0
-    return WholeTable(*table[:2], nominal, vector, all_coarseness, table.pairs[kept], information[i, j][kept])
+    return WholeTable(
+        *table[:2], nominal, vector, all_coarseness, table.pairs[kept], information[i, j][kept], table.flaws
+    )
 
 
 def _coarseness(exact: Floats, gains: Floats, rows: Ints, kinds: Ints, is_joint: Bools, rule: Rule) -> Ints:

@@ -83,7 +83,10 @@ def _table_of(message: Gaussian) -> WholeTable:
         return _without_information(message.landmarks, rows, value, vector)
     pairs = np.column_stack(np.triu_indices(len(rows)))
     entries = definite(inverse.T @ message.information @ inverse)[tuple(pairs.T)]
-    return WholeTable(message.landmarks, rows, value, vector, np.full(len(rows), UNROUNDED), pairs, entries)
+    bias = 0 * vector if message.bias is None else inverse.T @ message.bias
+    flaws = np.column_stack([bias, message.excess * entries[pairs[:, 0] == pairs[:, 1]]])
+    coarseness = np.full(len(rows), UNROUNDED)
+    return WholeTable(message.landmarks, rows, value, vector, coarseness, pairs, entries, flaws)
 
 
 def _with_pins(message: Gaussian, rows: Ints, value: Floats, inverse: Floats) -> tuple[Ints, Floats, Floats]:
@@ -105,4 +108,5 @@ def _without_information(landmarks: Ints, rows: Ints, value: Floats, vector: Flo
     """Rows whose η is under half a step are left out."""
     kept = np.abs(vector) > [2.0 ** vector_exponent(kind, NO_INFORMATION) / 2 for kind in rows[:, 1].tolist()]
     nominal, none = (value * is_angle(rows[:, 1]))[kept], np.full(kept.sum(), NO_INFORMATION)
-    return WholeTable(landmarks, rows[kept], nominal, vector[kept], none, *WholeTable.empty()[5:])
+    rest = *WholeTable.empty()[5:7], np.zeros((len(none), 2))
+    return WholeTable(landmarks, rows[kept], nominal, vector[kept], none, *rest)

@@ -34,8 +34,9 @@ def split(table: Table, inside: Bools, best: Floats) -> list[Table]:
         ]
     )
     vectors, parts = pulls + shares * (table.vector - pulls.sum(axis=0)), []
-    for rows, kept, vector, own in zip(inside, holds_both, vectors, entries, strict=True):
+    for rows, kept, vector, own, share in zip(inside, holds_both, vectors, entries, shares, strict=True):
         rows[table.pairs[kept]] = True
         pairs = (np.cumsum(rows) - 1)[table.pairs[kept]]
-        parts.append(Table(table.rows[rows], table.nominal[rows], vector[rows], pairs, own[kept]))
+        flaws = None if table.flaws is None else (share[:, None] * table.flaws)[rows]
+        parts.append(Table(table.rows[rows], table.nominal[rows], vector[rows], pairs, own[kept], flaws))
     return parts

@@ -263,10 +263,14 @@ def number(coder: Coder, context: int, expected: int, value: int) -> int:
     return -size if _decide(coder, first + _SIGN, value < 0) else size
 
 
-@compiled_for(_NUMBER, **_BARE)
-def count(coder: Coder, context: int, expected: int, value: int) -> int:
-    """Of things that are yet to be coded, so that room can be made for them."""
-    value = number(coder, context, expected, value)
+@_inlined
+def bounded(coder: Coder, value: int) -> int:
     if not 0 <= value <= 256 * (coder[_END] - BYTES):
         raise ValueError("these are not coded numbers")
     return value
+
+
+@compiled_for(_NUMBER, **_BARE)
+def count(coder: Coder, context: int, expected: int, value: int) -> int:
+    """Of things that are yet to be coded, so that room can be made for them."""
+    return bounded(coder, number(coder, context, expected, value))

@@ -8,6 +8,7 @@ import numpy as np
 from driftmap.engines.clustered.contract import Cover, Draft, Statement, Subject
 from driftmap.engines.clustered.wire import bits, rounding
 from driftmap.engines.clustered.wire.pieces import shape_of
+from driftmap.gaussian.calibration import Calibration
 from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.gaussian.message import with_up
 from driftmap.geometry import Group
@@ -15,7 +16,7 @@ from driftmap.model.arrays import Floats, Ints
 
 ONWARDS = 2**62  # Beyond every seq.
 _COLUMNS = 8
-_GRID, _ROW_BITS, _TARGET_STEP = -10, 13, -13
+_GRID, _ROW_BITS, _TARGET_STEP, _BIAS_STEP = -10, 13, -13, -4
 _JOINT_ROW_BITS = 17  # Raw path pulls by a sigma or two, which any error in the root turns into a bend.
 _SAME_SIGMAS, _SAME_SHARE = 2.0**-8, 0.01  # Of the pin's mean, and of each row of its root.
 
@@ -45,6 +46,8 @@ class Conditional:
     outdated_by: tuple[int, int] | None = None  # As in a `Statement`: one seq, or all from one on.
     is_joint: bool = False  # Raw path goes on from its pin.
     up: Floats | None = None
+    bias: Floats | None = None  # The part of the target that is due to its owner's calibration.
+    variance: float = 1.0  # As in a `Calibration`.
 
 
 def draft(group: Group, conditional: Conditional) -> Draft:
@@ -57,6 +60,7 @@ def draft(group: Group, conditional: Conditional) -> Draft:
     offset = np.append(group.difference(before, c.before_value), exact - points)
     target = c.target + np.ldexp(root.astype(np.float64), exponents[:, None]) @ offset
     ending = [c.outdated_by[0] - c.needs[-1], c.outdated_by[1] == ONWARDS] if c.outdated_by else []
+    flaws = [] if c.bias is None else [*rounding.counted(c.bias, _BIAS_STEP), round(c.variance)]
     body = bits.pack(
         [0 if c.before is None else c.pose - c.before, c.pose - basis.first, basis.last - c.pose, *ending],
         [basis.path, basis.forces],
@@ -65,7 +69,7 @@ def draft(group: Group, conditional: Conditional) -> Draft:
         shape,
         exponents,
         root,
-        rounding.counted(target, _TARGET_STEP),
+        [*rounding.counted(target, _TARGET_STEP), *flaws],
     )
     return Draft(Subject.CONDITIONAL, c.pose, c.pose, body)
 
@@ -117,7 +121,9 @@ def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Stateme
     for at in reversed(range(0, len(columns), _COLUMNS)):
         factor, needs = _read(group, owner, pose, columns[at:])
         back, ahead = columns[at][1:3].tolist()
-        claim, needed = Claim(name, Kind.CONDITIONAL, factor), np.column_stack([0 * needs + owner, needs])
+        noise = None if factor.bias is None else Calibration(np.empty(0), 1.0, columns[at + _COLUMNS - 1][-1])
+        claim = Claim(name, Kind.CONDITIONAL, factor, calibration=noise)
+        needed = np.column_stack([0 * needs + owner, needs])
         said.append(
             Statement(claim, Cover(), needed, (), (pose - back, pose + ahead), _outdated_by(columns[at:]))
         )
@@ -132,14 +138,16 @@ def read(group: Group, owner: int, pose: int, body: bytes) -> tuple[Factor, Ints
 def _read(group: Group, owner: int, pose: int, columns: list[Ints]) -> tuple[Factor, Ints]:
     head, _, needs, landmarks, shape, exponents, root, target = columns[:_COLUMNS]
     before, points = shape_of(group, shape, _GRID, (len(shape) - group.dof * bool(head[0])) // group.dim)
+    rows, dof = np.ldexp(root.reshape(group.dof, -1).astype(np.float64), exponents[:, None]), group.dof
     factor = Factor(
         (owner, pose),
         ((owner, pose - int(head[0])),) * len(before),
         before,
         tuple(landmarks.cumsum().tolist()),
         points[: len(landmarks)],
-        np.ldexp(root.reshape(group.dof, -1).astype(np.float64), exponents[:, None]),
-        target * 2.0**_TARGET_STEP,
+        rows,
+        target[:dof] * 2.0**_TARGET_STEP,
         up=points[-1] if len(points) > len(landmarks) else None,
+        bias=target[dof:-1] @ rows * 2.0**_BIAS_STEP if len(target) > dof else None,
     )
     return factor, needs.cumsum()

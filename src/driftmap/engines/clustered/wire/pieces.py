@@ -12,8 +12,9 @@ from itertools import combinations_with_replacement
 import numpy as np
 
 from driftmap.engines.clustered.contract import Cover, Draft, Statement, Subject
-from driftmap.engines.clustered.wire import bits, rounding, singles
+from driftmap.engines.clustered.wire import bits, calibrations, rounding, singles
 from driftmap.engines.clustered.wire.singles import Single
+from driftmap.gaussian.calibration import Calibration
 from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
@@ -41,6 +42,7 @@ class Expansion:
     redundancy: int
     trusted: bool
     has_up: bool = False  # Then that follows the points.
+    slopes: Floats | None = field(default=None, kw_only=True)  # Of the target, for each error of calibration.
 
 
 @dataclass(frozen=True, eq=False)
@@ -53,6 +55,7 @@ class Piece:
     singles: list[Single] = field(default_factory=list)
     ties: tuple[tuple[int, int], ...] = ()  # As in a `Statement`.
     checked_from: int | None = None  # The checksum is of all from that pose on, if it is an earlier piece's.
+    calibration: Calibration | None = None
 
 
 def draft(piece: Piece) -> Draft:
@@ -62,10 +65,12 @@ def draft(piece: Piece) -> Draft:
     back = [] if piece.checked_from is None else [piece.first - piece.checked_from]
     columns: list[Ints | list[int]] = [
         [ticks, *(number for pose, step in piece.ties for number in (pose - piece.first, step - seq))],
-        [piece.checksum, seq, factor is not None, *back],
+        [piece.checksum, seq, (factor is not None) + 2 * bool(piece.calibration), *back],
         rounding.gaps(cover.ranges - seq),
         rounding.gaps(cover.rejected - seq),
     ]
+    if piece.calibration:
+        columns += calibrations.write(piece.calibration, factor.slopes if factor else None)
     if factor:
         exponents, diagonal, rest = factor.root
         size = len(diagonal)
@@ -93,13 +98,16 @@ def checksum_of(first: int, body: bytes) -> tuple[int, int]:
 
 def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> list[Statement]:
     ticks, head, ranges, rejected, *columns = bits.unpack(body)
-    (_, seq, has_factor), taken_s = head[:3].tolist(), int(ticks[0]) / rounding.TICKS_PER_S
+    (_, seq, flags), taken_s = head[:3].tolist(), int(ticks[0]) / rounding.TICKS_PER_S
+    has_factor, skipped = flags & 1, flags & 2
+    calibration, slopes = calibrations.read(group, *columns[:2]) if skipped else (None, None)
+    columns = columns[skipped:]
     newest_s = taken_s if has_factor and len(ranges) else -np.inf  # A factor may only bring a pose.
     cover = Cover(seq + ranges.cumsum().reshape(-1, 2), seq + rejected.cumsum(), newest_s)
-    claim = _claim(group, owner, first, last, columns) if has_factor else None
+    claim = _claim(group, owner, first, last, columns, calibration, slopes) if has_factor else None
     measured = singles.read(group, columns[_FACTOR_COLUMNS * has_factor :], seq, first)
     said = [Statement(claim, cover)] * bool(claim or len(ranges)) + [
-        singles.statement(group, owner, single, taken_s) for single in measured
+        singles.statement(group, owner, single, taken_s, calibration) for single in measured
     ]
     ties = tuple((first + pose, seq + step) for pose, step in ticks[1:].reshape(-1, 2).tolist())
     return [replace(statement, ties=ties) for statement in said] if ties else said
@@ -114,7 +122,15 @@ def shape_of(group: Group, shape: Ints, grid: int, landmarks: int) -> tuple[Floa
     )
 
 
-def _claim(group: Group, owner: int, first: int, last: int, columns: list[Ints]) -> Claim:
+def _claim(
+    group: Group,
+    owner: int,
+    first: int,
+    last: int,
+    columns: list[Ints],
+    calibration: Calibration | None,
+    slopes: Floats | None,
+) -> Claim:
     head, noise, landmarks, shape, exponents, diagonal, rest, target, curve, cubic = columns[:_FACTOR_COLUMNS]
     (back, grid, flags), (misfit, redundancy) = head.tolist(), noise.tolist()
     root, step = rounding.read_root(exponents, diagonal, rest), 2.0**_STEP
@@ -133,9 +149,18 @@ def _claim(group: Group, owner: int, first: int, last: int, columns: list[Ints])
         curve=bent if len(root) else None,
         cubic=np.tensordot(root.T, twisted, 1) if len(root) else None,
         up=points[-1] if has_up else None,
+        offsets=None if slopes is None else np.linalg.solve(root, slopes),
     )
     name = owner, int(Subject.PIECE), first, last
-    return Claim(name, Kind.PIECE, factor, misfit=float(misfit), redundancy=redundancy, trusted=bool(trusted))
+    return Claim(
+        name,
+        Kind.PIECE,
+        factor,
+        misfit=float(misfit),
+        redundancy=redundancy,
+        trusted=bool(trusted),
+        calibration=calibration,
+    )
 
 
 @cache

@@ -12,6 +12,7 @@ from driftmap.engines.clustered.chain.chain import noise_roots
 from driftmap.engines.clustered.contract import Cover, Draft, Statement, Subject
 from driftmap.engines.clustered.wire import bits, rounding
 from driftmap.engines.clustered.wire.copies import survey_of
+from driftmap.gaussian.calibration import Calibration
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind
 from driftmap.geometry import Group
 from driftmap.geometry.vertical import up_of
@@ -195,7 +196,9 @@ def read(group: Group, columns: Sequence[Ints], seq: int, pose: int) -> list[Sin
     return singles
 
 
-def statement(group: Group, owner: int, single: Single, taken_s: float) -> Statement:
+def statement(
+    group: Group, owner: int, single: Single, taken_s: float, calibration: Calibration | None = None
+) -> Statement:
     form, seq, pose, peer, seen, value, root, rank = single
     ranges = np.array([[seq, seq]])
     if form in _EMPTY:
@@ -218,9 +221,8 @@ def statement(group: Group, owner: int, single: Single, taken_s: float) -> State
         content = value.tobytes() + root.tobytes() + rank.to_bytes(8 * bool(rank))
         digest = hashlib.blake2b(content, digest_size=7).digest()
         name = MINE[0], int(Subject.SINGLE), seen, int.from_bytes(digest)
-    claim = Claim(
-        name, _KINDS.get(Form(form), Kind.DOUBTFUL), factor, odometry=form == Form.ODOMETRY, rank=rank
-    )
+    kind, calibration = _KINDS.get(Form(form), Kind.DOUBTFUL), calibration if form == Form.STEP else None
+    claim = Claim(name, kind, factor, odometry=form == Form.ODOMETRY, rank=rank, calibration=calibration)
     return Statement(claim, Cover(ranges, ranges[0, :0], taken_s))
 
 

@@ -1,7 +1,7 @@
 """Codes a table in whole steps, as its surprise to a robot that has an earlier version, or none.
 
-A row is its name, and then its `COARSENESS`, `NOMINAL`, `VECTOR` and `DIAGONAL`. An entry is two rows and
-what Λ has between them. A later version keeps every landmark and row.
+A row is its name, and then its `COARSENESS`, `NOMINAL`, `VECTOR`, `DIAGONAL` and two `FLAWS`. An entry is
+two rows and what Λ has between them. A later version keeps every landmark and row.
 
 Further passes through a tunnel say what the earlier ones said, in proportion, and along a tunnel each
 landmark's rows look like the last one's. The guesses use only arithmetic that every machine rounds alike.
@@ -14,6 +14,7 @@ import numpy as np
 from driftmap.engines.clustered.wire.coder import (
     Coder,
     Context,
+    bounded,
     count,
     detail,
     extended,
@@ -27,6 +28,7 @@ from driftmap.engines.clustered.wire.coder import (
 from driftmap.engines.clustered.wire.tables import (
     NO_INFORMATION,
     compared,
+    flaw_exponent,
     named_landmarks,
     nominal_exponent,
     vector_exponent,
@@ -34,7 +36,7 @@ from driftmap.engines.clustered.wire.tables import (
 from driftmap.gaussian.table import Row
 from driftmap.model.arrays import Floats, Ints
 
-COARSENESS, NOMINAL, VECTOR, DIAGONAL, ROW_WIDTH = range(5, 10)
+COARSENESS, NOMINAL, VECTOR, DIAGONAL, FLAWS, _, ROW_WIDTH = range(5, 12)
 _COUNT, _ID, _ROW, _FIELD, _SKIP, _TOUCHED = (
     Context[name] for name in ("COUNT", "ID", "ROW", "FIELD", "SKIP", "TOUCHED")
 )
@@ -53,7 +55,10 @@ def code_table(
     coder: Coder, old_ids: Ints, old_rows: Ints, old_entries: Ints, ids: Ints, rows: Ints, entries: Ints
 ) -> tuple[Ints, Ints, Ints]:
     """Returns the later version. Landmarks' ids are a column."""
-    ids, places = _code_landmarks(coder, old_ids, ids)
+    # The count's sign says whether flaws follow, so that a table with none spends nothing on them.
+    more, is_flawed = len(ids) - len(old_ids), writes(coder) and (_has_flaws(rows) or _has_flaws(old_rows))
+    more = number(coder, _COUNT + (len(old_ids) > 0), 3, ~more if is_flawed else more)
+    ids, places = _code_landmarks(coder, old_ids, ids, bounded(coder, max(more, ~more)))
     was, moved, is_fresh = _code_names(coder, old_rows, rows, places)
     if len(was) > len(old_rows):
         old_entries = old_entries.copy()
@@ -67,7 +72,34 @@ def code_table(
     gains = _code_diagonals(coder, was, rows, changes, changed)
     entries = _code_entries(coder, was, rows, old_entries, entries, changes, gains)
     _code_vector(coder, was, rows, old_entries, changes, changed, gains)
+    for column in range(2 * (more < 0)):
+        _code_flaws(coder, was, rows, changes, changed, gains, column)
     return ids, rows, entries
+
+
+@detail
+def _has_flaws(rows: Ints) -> bool:
+    found = 0
+    for i in range(len(rows)):
+        found |= rows[i, FLAWS] | rows[i, FLAWS + 1]
+    return found != 0
+
+
+@stage
+def _code_flaws(
+    coder: Coder, was: Ints, rows: Ints, changes: Ints, changed: Ints, gains: Floats, column: int
+) -> None:
+    """What each has gained goes with the root of the Λ gained or, in the second column, with that Λ."""
+    excess = -64.0 * column  # In bits. The second is nearly always nil.
+    for i in changed:
+        if changes[i] == _INFORMED:
+            shift = flaw_exponent(column, was[i, COARSENESS]) - flaw_exponent(column, rows[i, COARSENESS])
+            guess = _whole(ldexp(float(was[i, FLAWS + column]), shift))
+            usual = length_of(gains[i] + 1 if column else sqrt(gains[i] + 1))
+            gained = number(coder, _VECTOR + 4, usual + round(excess) - 1, rows[i, FLAWS + column] - guess)
+            rows[i, FLAWS + column] = guess + gained
+            if gained or not column:
+                excess += (length_of(gained) + 1 - usual - excess) / (1 if column else 4)
 
 
 @detail
@@ -76,9 +108,8 @@ def _whole(value: float) -> int:
 
 
 @stage
-def _code_landmarks(coder: Coder, old: Ints, new: Ints) -> tuple[Ints, Ints]:
+def _code_landmarks(coder: Coder, old: Ints, new: Ints, more: int) -> tuple[Ints, Ints]:
     """And where each of the old ones has gone."""
-    more = count(coder, _COUNT + (len(old) > 0), 3, len(new) - len(old))
     if not more:
         return old, np.arange(len(old))
     out, places, k, n = np.empty((len(old) + more, 1), np.int64), np.empty(len(old), np.int64), 0, 0

@@ -18,12 +18,19 @@ from driftmap.engines.clustered.wire.parts import MOST_BYTES, brief, packed, par
 from driftmap.engines.clustered.wire.table_coding import (
     COARSENESS,
     DIAGONAL,
+    FLAWS,
     NOMINAL,
     ROW_WIDTH,
     VECTOR,
     code_table,
 )
-from driftmap.engines.clustered.wire.tables import NO_INFORMATION, compared, nominal_exponent, vector_exponent
+from driftmap.engines.clustered.wire.tables import (
+    NO_INFORMATION,
+    compared,
+    flaw_exponent,
+    nominal_exponent,
+    vector_exponent,
+)
 from driftmap.model.arrays import Floats, Ints
 from driftmap.system.compiling import compiled
 
@@ -65,7 +72,13 @@ def _differs(old: list[Ints], new: list[Ints], table: int) -> bool:
 
 @compiled
 def counted(
-    names: Ints, nominal: Floats, vector: Floats, coarseness: Ints, pairs: Ints, information: Floats
+    names: Ints,
+    nominal: Floats,
+    vector: Floats,
+    coarseness: Ints,
+    pairs: Ints,
+    information: Floats,
+    flaws: Floats,
 ) -> tuple[Ints, Ints]:
     """A table's rows and entries, in whole steps."""
     rows, entries, n = np.zeros((len(names), ROW_WIDTH), np.int64), np.empty((len(pairs), 3), np.int64), 0
@@ -75,6 +88,8 @@ def counted(
         rows[i, COARSENESS] = coarseness[i]
         rows[i, NOMINAL] = round(ldexp(nominal[i], -nominal_exponent(names[i, 1], coarseness[i])))
         rows[i, VECTOR] = round(ldexp(vector[i], -vector_exponent(names[i, 1], coarseness[i])))
+        for j in range(2 * (coarseness[i] != NO_INFORMATION)):
+            rows[i, FLAWS + j] = round(ldexp(flaws[i, j], -flaw_exponent(j, coarseness[i])))
     for k in range(len(pairs)):
         i, j = pairs[k, 0], pairs[k, 1]
         steps = round(ldexp(information[k], -coarseness[i] - coarseness[j]))
@@ -86,18 +101,21 @@ def counted(
 
 
 @compiled
-def uncounted(numbers: Ints, side: int) -> tuple[Ints, Ints, Floats, Floats, Ints, Ints, Floats]:
+def uncounted(numbers: Ints, side: int) -> tuple[Ints, Ints, Floats, Floats, Ints, Ints, Floats, Floats]:
     """The fields of that side's `WholeTable`."""
     landmarks = numbers[numbers[3 * side] : numbers[3 * side + 1]].copy()
     rows, entries = part_of(numbers, 3 * side + 1, ROW_WIDTH), part_of(numbers, 3 * side + 2, 3)
     names, coarseness = np.empty((len(rows), COARSENESS), np.int64), np.empty(len(rows), np.int64)
     nominal, vector, size = np.empty(len(rows)), np.empty(len(rows)), len(entries)
+    flaws = np.empty((len(rows), 2))
     for i in range(len(rows)):
         for j in range(COARSENESS):
             names[i, j] = rows[i, j]
         coarseness[i], size = rows[i, COARSENESS], size + (rows[i, COARSENESS] != NO_INFORMATION)
         nominal[i] = _steps(rows[i, NOMINAL], nominal_exponent(rows[i, 1], coarseness[i]))
         vector[i] = _steps(rows[i, VECTOR], vector_exponent(rows[i, 1], coarseness[i]))
+        for j in range(2):
+            flaws[i, j] = _steps(rows[i, FLAWS + j], flaw_exponent(j, coarseness[i]))
     pairs, information, n, k = np.empty((size, 2), np.int64), np.empty(size), 0, 0
     for i in range(len(rows)):
         j, steps = i, rows[i, DIAGONAL]
@@ -107,7 +125,7 @@ def uncounted(numbers: Ints, side: int) -> tuple[Ints, Ints, Floats, Floats, Int
             if k == len(entries) or entries[k, 0] != i:
                 break
             j, steps, k = entries[k, 1], entries[k, 2], k + 1
-    return landmarks, names, nominal, vector, coarseness, pairs[:n], information[:n]
+    return landmarks, names, nominal, vector, coarseness, pairs[:n], information[:n], flaws
 
 
 @detail

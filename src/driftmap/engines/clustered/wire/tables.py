@@ -25,18 +25,28 @@ class WholeTable(NamedTuple):
     coarseness: Ints  # Λ[i, j] is a multiple of 2 ** (coarseness[i] + coarseness[j]).
     pairs: Ints  # Each row with information has its diagonal entry.
     information: Floats
+    flaws: Floats  # Only rows with information have any.
 
     @classmethod
     def empty(cls) -> "WholeTable":
         none, nothing = np.empty(0, dtype=np.int64), np.empty(0)
-        return cls(none, none.reshape(0, 5), nothing, nothing, none, none.reshape(0, 2), nothing)
+        return cls(
+            none, none.reshape(0, 5), nothing, nothing, none, none.reshape(0, 2), nothing, np.empty((0, 2))
+        )
 
     def times(self, factor: float) -> "WholeTable":
-        return self._replace(vector=factor * self.vector, information=factor * self.information)
+        return self._replace(
+            vector=factor * self.vector, information=factor * self.information, flaws=factor * self.flaws
+        )
 
     def as_table(self) -> Table:
         return Table(
-            _named(self.landmarks, self.rows), self.nominal, self.vector, self.pairs, self.information
+            _named(self.landmarks, self.rows),
+            self.nominal,
+            self.vector,
+            self.pairs,
+            self.information,
+            self.flaws,
         )
 
 
@@ -64,6 +74,12 @@ def vector_exponent(kind: int, coarseness: int) -> int:
     return coarseness - (4 if kind == _LENGTH else 5)
 
 
+@compiled_for("i8(i8, i8)", _nrt=False)
+def flaw_exponent(column: int, coarseness: int) -> int:
+    """Of the steps of a row's flaws: at most a sixteenth of η's sigma, and of its variance."""
+    return 2 * coarseness + 4 if column else coarseness
+
+
 @compiled
 def _named(landmarks: Ints, rows: Ints) -> Ints:
     named = rows.copy()
@@ -76,11 +92,11 @@ def _named(landmarks: Ints, rows: Ints) -> Ints:
 
 def added(*tables: WholeTable) -> WholeTable:
     """It also puts a single table's rows and entries in order, and joins those that repeat."""
-    landmarks, rows, nominal, vector, coarseness, pairs, information = zip(*tables, strict=True)
+    landmarks, rows, nominal, vector, coarseness, pairs, information, flaws = zip(*tables, strict=True)
     places, numbers = (np.cumsum([0, *map(len, column[:-1])]) for column in (landmarks, rows))
     bases = np.repeat(places, list(map(len, rows)))
     moved = [some + number for some, number in zip(pairs, numbers, strict=True)]
-    joined = map(np.concatenate, (landmarks, rows, nominal, vector, coarseness, moved, information))
+    joined = map(np.concatenate, (landmarks, rows, nominal, vector, coarseness, moved, information, flaws))
     return WholeTable(*_added(bases, *joined))
 
 
@@ -94,7 +110,8 @@ def _added(
     coarseness: Ints,
     pairs: Ints,
     information: Floats,
-) -> tuple[Ints, Ints, Floats, Floats, Ints, Ints, Floats]:
+    flaws: Floats,
+) -> tuple[Ints, Ints, Floats, Floats, Ints, Ints, Floats, Floats]:
     """A row keeps its first nominal value, unless a later table knows it far better."""
     landmarks = np.unique(named)
     place, rows, strength = np.searchsorted(landmarks, named), rows.copy(), np.zeros(len(rows))
@@ -114,8 +131,11 @@ def _added(
         new[i] = count - 1
     kept = kept[:count]
     total, finest, moved = np.zeros(count), coarseness[kept], np.empty(len(rows))
+    all_flaws = np.zeros((count, 2))
     for i in range(len(rows)):
         total[new[i]] += vector[i]
+        for j in range(2):
+            all_flaws[new[i], j] += flaws[i, j]
         finest[new[i]], moved[i] = min(finest[new[i]], coarseness[i]), nominal[i] - nominal[kept[new[i]]]
         if _LENGTH < rows[i, 1] < _SEEN:
             moved[i] -= 2 * np.pi * np.rint(moved[i] / (2 * np.pi))
@@ -131,7 +151,16 @@ def _added(
         if not n or compared(keys, order[n - 1], keys, k, 2):
             firsts[count], count = k, count + 1
         entries[count - 1] += information[k]
-    return landmarks, rows[kept], nominal[kept], total, finest, keys[firsts[:count]], entries[:count]
+    return (
+        landmarks,
+        rows[kept],
+        nominal[kept],
+        total,
+        finest,
+        keys[firsts[:count]],
+        entries[:count],
+        all_flaws,
+    )
 
 
 @compiled_for("i8(i8[:, ::1], i8, i8[:, ::1], i8, i8)", _nrt=False)

@@ -1,0 +1,155 @@
+"""How far the batch solution is off because of its sensors' calibration, by the audit's own estimate.
+
+Each robot has a few more unknowns θ: its wheels' scale, its camera's scale and lag, and its gyro's biases.
+Its whitened measurements read S θ too high, which moves the solution by Σ Jᵀ S θ. Each kind of error is nil
+unless the marginal likelihood says otherwise, for the fleet as a whole or robot by robot. The result is
+columns D, for which honest error bars are Σ + D Dᵀ: the likeliest move, and samples of what else it may be.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+from scipy import sparse
+from scipy.linalg import block_diag, cho_solve, solve_triangular
+
+from driftmap.audit.solving.normal import Factoriser, Normal, Triangle, UnsolvableError, columns_of
+from driftmap.audit.solving.problem import Factors, Model, Problem
+from driftmap.audit.tables import BULK, SIGHTINGS, Kind
+from driftmap.model.arrays import Floats
+
+# An uncalibrated sensor's sigmas: of a scale, of a step's turn in its own sigmas, and of a lag in poses.
+_SCALE, _TURN, _LAG = 0.02, 0.4, 1.0
+_SPREADS = 0.1, 0.35, 1.0  # Over those.
+_PRICE = 6.0  # In χ², of anything but a sound sensor.
+_SAMPLES = 16
+_VARIANCES = 2.0 ** np.arange(12)  # Of the steps, over the stated.
+_RIDGE = 1e-4  # It holds whatever a robot's own steps and sightings leave free.
+
+
+@dataclass(frozen=True)
+class Loads:
+    """One robot's."""
+
+    forces: Floats  # By row: Jᵀ S, and then any samples of the noise that its steps don't state.
+    information: Floats  # Of θ, while the rows' variables are held.
+    scores: Floats
+
+
+def loads_of(problem: Problem, state: Floats) -> Loads:
+    """Of a robot's own problem, at the whole solution. The rows are its variables' coordinates."""
+    group, (robot,) = problem.group, problem.variables.pose_ids
+    bulk = replace(problem, factors=[each for each in problem.factors if each.kind in BULK])
+    count, excess, random = 3 + group.dof - group.dim, _excess(bulk, state), np.random.default_rng(robot)
+    forces = np.zeros((len(state), group.dof, count + _SAMPLES * bool(excess)))
+    information, scores = np.zeros((count, count)), np.zeros(count)
+    for factors, offsets in _offsets(bulk, state, count):
+        (residual, for_a, for_b), slopes = factors.linearised(group, state), factors.root @ offsets
+        information += (flat := slopes.reshape(-1, count)).T @ flat
+        scores -= residual.ravel() @ flat
+        noise = random.standard_normal((*residual.shape, forces.shape[2] - count))
+        errors = np.concatenate([slopes, noise * (excess * (factors.kind is Kind.ODOMETRY)) ** 0.5], axis=2)
+        np.add.at(forces, factors.a, for_a.mT @ errors)
+        np.add.at(forces[:, : for_b.shape[2]], factors.b, for_b.mT @ errors)
+    return Loads(forces.reshape(-1, forces.shape[2]), information, scores)
+
+
+def errors_of(triangle: Triangle, robots: Iterable[tuple[np.ndarray, Loads]], fit: float) -> Floats:
+    """D, by variable and coordinate. Each robot's rows are at those columns of the triangle, or at −1."""
+    size, noise = len(triangle.pivots), max(fit, 1.0)
+    unstated, parts, held, scores = np.zeros((size, _SAMPLES)), [], [], []
+    for at, loads in robots:
+        count, forces, at = len(loads.scores), loads.forces[at >= 0], at[at >= 0]
+        places = at.repeat(count), np.tile(np.arange(count), len(at))
+        parts.append(sparse.csc_array((forces[:, :count].ravel(), places), shape=(size, count)))
+        unstated[at, : forces.shape[1] - count] += forces[:, count:]
+        held.append(loads.information)
+        scores.append(loads.scores)
+
+    def solved(force: Floats) -> Floats:
+        return triangle.coloured(triangle.whitened(force))
+
+    pulls = sparse.hstack(parts, format="csc")
+    given = [pulls.T @ solved(pulls[:, [n]].toarray().ravel()) for n in range(pulls.shape[1])]
+    errors = _estimated((block_diag(*held) - given) / noise, np.concatenate(scores) / noise, len(parts))
+    forces = np.hstack([pulls @ errors, unstated / _SAMPLES**0.5])
+    moves = [np.append(solved(force), 0.0) for n, force in enumerate(forces.T) if force.any() or not n]
+    return np.column_stack(moves)[triangle.columns]
+
+
+def _estimated(information: Floats, scores: Floats, robots: int) -> Floats:
+    """θ's mean, and then samples of its error, which are scaled to add up to its covariance."""
+    values, axes = np.linalg.eigh((information + information.T) / 2)
+    count = len(scores) // robots
+    lift = np.hstack([np.tile(np.eye(count), (robots, 1)), np.eye(len(scores))])  # The fleet's come first.
+    kinds, root = np.r_[np.arange(count), count + np.arange(len(scores)) % count], lift.T @ axes
+    information, scores = (root * values.clip(0)) @ root.T, scores @ lift
+
+    def weighed(spreads: Floats) -> tuple[float, Floats, Floats]:
+        sigmas = spreads[kinds][on := spreads[kinds] > 0]
+        lower = np.linalg.cholesky(np.eye(on.sum()) + information[np.ix_(on, on)] * np.outer(sigmas, sigmas))
+        mean = sigmas * cho_solve((lower, True), sigmas * scores[on])
+        cost = 2 * np.log(lower.diagonal()).sum() - mean @ scores[on] + _PRICE * np.count_nonzero(spreads)
+        normal = np.random.default_rng(0).standard_normal((len(mean), _SAMPLES)) / _SAMPLES**0.5
+        errors = np.column_stack([mean, sigmas[:, None] * solve_triangular(lower.T, normal)])
+        return float(cost), spreads, lift[:, on] @ errors
+
+    best: tuple[float, Floats, Floats] = 0.0, np.zeros(2 * count), np.zeros((len(lift), 1))
+    while (found := min(map(weighed, _changes(best[1])), key=lambda each: each[0]))[0] < best[0]:
+        best = found
+    return best[2]
+
+
+def _changes(spreads: Floats) -> Iterator[Floats]:
+    for kind in range(len(spreads)):
+        for spread in 0.0, *_SPREADS:
+            other = np.where(np.arange(len(spreads)) == kind, spread, spreads)
+            if spread != spreads[kind] and other.any():
+                yield other
+
+
+def _offsets(problem: Problem, state: Floats, count: int) -> Iterator[tuple[Factors, Floats]]:
+    """How much too high each measurement reads, for a likely error of each kind."""
+    group, dim, moves = problem.group, problem.group.dim, np.zeros((len(state), problem.group.dof))
+    for steps in (each for each in problem.factors if each.kind is Kind.ODOMETRY):
+        moves[steps.a] = moves[steps.b] = group.difference(state[steps.a], state[steps.b])
+    for _, factors in (chunk for each in problem.factors for chunk in each.chunks()):
+        offsets = np.zeros((*factors.root.shape[:2], count))
+        seen = group.to_local(state[factors.a], state[factors.b, :dim])
+        if factors.kind is Kind.ODOMETRY:
+            weights = np.linalg.norm(factors.root, axis=1)[:, dim:, None]
+            offsets[:, :dim, 0], offsets[:, dim:, 3:] = _SCALE * seen, _TURN * np.eye(count - 3) / weights
+        elif factors.kind in SIGHTINGS:
+            if factors.model is Model.POLAR:
+                seen = np.linalg.norm(seen, axis=1)[:, None] * np.eye(dim)[0]
+            plain = replace(factors, root=np.broadcast_to(np.eye(dim), factors.root.shape))
+            late = np.einsum("nij,nj->ni", plain.linearised(group, state)[1], moves[factors.a])
+            offsets[..., 1], offsets[..., 2] = _SCALE * seen, -_LAG * late
+        yield factors, offsets
+
+
+def _excess(problem: Problem, state: Floats) -> float:
+    """The steps' variance beyond the stated, in times that, by the restricted likelihood."""
+    free = problem.unknowns()
+    if (redundancy := problem.rows() - int(free.sum())) <= 0:
+        return 0.0
+    normal, factorise = Normal(problem, columns := columns_of(free)), Factoriser(columns)
+    steps = sum(f.root.shape[0] * f.root.shape[1] for f in problem.factors if f.kind is Kind.ODOMETRY)
+    costs: list[float] = []
+    for variance in _VARIANCES.tolist():
+        here = normal.at(replace(problem, factors=_loosened(problem.factors, variance)), state)
+        here.upper.data[here.upper.indptr[1:] - 1] += _RIDGE
+        try:
+            triangle = factorise(here.upper)
+        except UnsolvableError:
+            return 0.0
+        squares = 2 * here.cost - float(np.vdot(here.gradient, triangle.solve(here.gradient)))
+        scale, volume = max(squares / redundancy, 1.0), np.log(triangle.pivots).sum()
+        costs.append(squares / scale + redundancy * np.log(scale) + volume + steps * np.log(variance))
+        if costs[-1] > min(costs):
+            break
+    return float(_VARIANCES[np.argmin(costs)] - 1) if costs[0] - min(costs) > 2 * _PRICE else 0.0
+
+
+def _loosened(factors: Sequence[Factors], variance: float) -> list[Factors]:
+    return [replace(f, root=f.root / variance**0.5) if f.kind is Kind.ODOMETRY else f for f in factors]

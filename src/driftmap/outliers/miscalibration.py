@@ -1,0 +1,218 @@
+"""How far the sensors' calibration has moved a solution, as columns D: error bars cover Σ + D Dᵀ.
+
+Owners state the part b of η that their own paths show to be error, and that moves the map by Σ b. They can't
+see a stretch that wheels and camera share, nor anything where there are no tags. So each robot with raw path
+has a stretch, a wheel scale and a gyro bias as unknowns, as has the fleet. With O their offsets in the
+claims' coordinates, they move the map by M = Σ Jᵀ Λ O, and have the information Oᵀ Λ O − Oᵀ Λ J M. Their
+spread is chosen by the marginal likelihood, and is nil unless another wins by a price. Odometry that is
+noisier than it says adds samples of what it moves. See journal/calibration.md.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+
+from driftmap.gaussian import tables
+from driftmap.gaussian.calibration import GYRO, WHEELS, YAW, Calibration, likely_errors
+from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.ragged import ints, owners, runs
+from driftmap.gaussian.solution import Marginals, Solution
+from driftmap.gaussian.table import Row
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.gating.noise import overall_scale
+
+_KINDS, _STRETCH = 3, 0.02  # A stretch, of about this sigma; the wheels' scale; and the gyro's bias.
+_SPREADS = 0.0, 0.125, 0.35, 1.0  # Of the errors, over the likely ones.
+_PRICE = gate(1, 1e-3)  # In χ², for each kind of error that is not nil.
+# Each robot's unknowns cost three solves. Beyond so many slots, the least strained have none.
+_MOST_SLOTS, _FEWEST_ROBOTS, _MOST_ROBOTS = 100_000, 3, 32
+_SAMPLES = 32
+
+
+@dataclass(frozen=True, eq=False)
+class Covered(Marginals):
+    """Σ + D Dᵀ by node."""
+
+    columns: Floats  # D, by slot.
+
+    def joint(self, nodes: Ints) -> Floats:
+        plain = super().joint(nodes)
+        moves = self.columns[self.slots(nodes.ravel())].reshape(*plain.shape[:2], self.columns.shape[1])
+        return plain + moves @ moves.mT
+
+    def of_landmarks(self, nodes: Ints) -> Floats:
+        return super().of_landmarks(nodes) + self._moves[nodes] @ self._moves[nodes].mT
+
+    def of_gaps(self, one: Ints, other: Ints) -> Floats:
+        moves = self._moves[one] - self._moves[other]
+        return Marginals(self.group, self.pose_count, self.sigma).of_gaps(one, other) + moves @ moves.mT
+
+    @cached_property
+    def _moves(self) -> Floats:
+        return self.columns.reshape(-1, self.group.dof, self.columns.shape[1])[:, : self.group.dim]
+
+
+class Correction(NamedTuple):
+    """What to take out of the claims, besides any bias that they state themselves."""
+
+    offsets: Floats  # By coordinate of the factors.
+    stretch: float  # Of the tables' lengths.
+
+
+class _Stated(NamedTuple):
+    """What the factors say of their sensors, by coordinate."""
+
+    robot: Ints
+    likely: Floats  # The offsets of a likely error of each kind.
+    known: Floats  # Those of the errors that the owner has found.
+    bias: Floats  # And any η that it states in their place.
+    excess: Floats  # Of the variance, over the stated.
+
+
+class Miscalibration:
+    def __init__(self, solution: Solution) -> None:
+        lineariser, problem, noise = solution.lineariser, solution.problem, overall_scale(solution)
+        starts, columns, entries = lineariser.information
+        self._solution, self._used, size = solution, lineariser.used, len(lineariser.used)
+        self._upper = csr_array((entries, columns, starts), shape=(size, size))
+        self._diagonal = tables.diagonal(lineariser.information)
+        self._jacobian = lineariser.sparse(solution.jacobian, np.arange(size))
+        stated, (row_bias, row_excess) = _stated(problem, solution.point.d), _of_tables(solution)
+        held = self._diagonal[problem.first_row :]
+        self._excess = np.append(stated.excess, row_excess.clip(0) / np.where(held > 0, held, np.inf))
+        known = np.append(stated.known, 0 * held)[:, None]
+        bias = self._pull(known)[:, 0] + np.append(stated.bias, row_bias) * self._used
+        force = solution.point.force * self._used + bias
+
+        offsets, kinds = self._unknowns(stated, force)
+        pulls = self._pull(offsets)
+        loads = self._jacobian.T @ np.column_stack([pulls, bias])
+        moves = solution.sigma.times(loads)
+        information = offsets.T @ pulls - loads[:, :-1].T @ moves[:, :-1]
+        scores = moves[:, :-1].T @ (self._jacobian.T @ force) - offsets.T @ force
+        means, root = _posterior(information / noise, scores / noise, kinds)
+        self.correction = Correction(stated.known + offsets[: problem.first_row] @ means, means[0] * _STRETCH)
+        self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
+        self._stretch = stated.likely[:, 0] / _STRETCH
+        # By slot: how far that has moved the solution, and then a root of the covariance of that.
+        self.moves = np.column_stack([moves @ np.append(means, 1), moves[:, :-1] @ root])
+
+    def marginals(self, noise_scale: float) -> Marginals:
+        """For a belief that multiplies their sigmas by that scale."""
+        plain, columns = self._solution.marginals, np.hstack([self.moves / noise_scale, self.samples])
+        if not (is_used := columns.any(axis=0)).any():
+            return plain
+        return Covered(plain.group, plain.pose_count, plain.sigma, columns.compress(is_used, axis=1))
+
+    def stretched(self, share: float) -> Correction:
+        """The correction, if every path and sighting were that much too long besides."""
+        return Correction(self.correction.offsets + share * self._stretch, self.correction.stretch + share)
+
+    @cached_property
+    def samples(self) -> Floats:
+        """Columns for the noise that is not stated. Λ J times an error of covariance Σ is a noise of η."""
+        if not (share := (self._excess * self._used)[:, None] ** 0.25).any():
+            return self.moves[:, :0]
+        errors = self._jacobian @ self._solution.samples(_SAMPLES).reshape(-1, _SAMPLES)
+        loads = self._jacobian.T @ (share * self._pull(share * errors))
+        return self._solution.sigma.times(loads) / _SAMPLES**0.5
+
+    def _pull(self, offsets: Floats) -> Floats:
+        """Λ times each column."""
+        offsets, used = offsets * self._used[:, None], self._used[:, None]
+        return (self._upper @ offsets + self._upper.T @ offsets - self._diagonal[:, None] * offsets) * used
+
+    def _unknowns(self, stated: _Stated, force: Floats) -> tuple[Floats, Ints]:
+        """Their offsets and their kinds. The fleet's come first."""
+        lineariser, first, own = self._solution.lineariser, len(stated.robot), stated.likely
+        is_length = np.isin(lineariser.rows[:, 0], (Row.LENGTH, Row.SEEN))
+        lengths = lineariser.row_values(self._solution.point) * is_length * _STRETCH
+        shared = np.vstack([own, np.outer(lengths, np.eye(_KINDS)[0])])
+        robots, label = np.unique(stated.robot, return_inverse=True)
+        strain, weight = (
+            np.array([np.bincount(label, column, len(robots)) for column in (own * x).T])
+            for x in (force[:first, None], self._pull(shared)[:first])
+        )
+        has_path, most = weight[-1] > 0, _MOST_SLOTS // self._jacobian.shape[1]
+        order = np.argsort(-(strain**2 / (1 + weight)).sum(axis=0), kind="stable")
+        chosen = order[has_path[order]][: np.clip(most, _FEWEST_ROBOTS, _MOST_ROBOTS)]
+        offsets = np.zeros((len(shared), 1 + len(chosen), _KINDS))
+        offsets[:, 0], offsets[:first, 1:] = shared, own[:, None] * (label[:, None] == chosen)[..., None]
+        kinds = np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS)
+        return offsets.reshape(len(shared), len(kinds)), kinds
+
+
+def _posterior(information: Floats, scores: Floats, kinds: Ints) -> tuple[Floats, Floats]:
+    """The mean and a root of the covariance, under the spreads that explain the scores best."""
+    if not (np.isfinite(information).all() and np.isfinite(scores).all()):
+        return np.zeros(len(kinds)), np.empty((len(kinds), 0))
+    values, axes = np.linalg.eigh((information + information.T) / 2)
+    information = (axes * values.clip(0)) @ axes.T
+    spreads, is_changed = np.zeros(2 * _KINDS), np.eye(2 * _KINDS, dtype=bool)
+    while True:  # One kind at a time.
+        cases = np.vstack([spreads, *(np.where(is_changed, spread, spreads) for spread in _SPREADS)])
+        sigmas = cases[:, kinds]
+        scaled = np.eye(len(kinds)) + information * sigmas[:, None] * sigmas[:, :, None]
+        means = sigmas * np.linalg.solve(scaled, (sigmas * scores)[..., None])[..., 0]
+        costs = np.linalg.slogdet(scaled)[1] - means @ scores + _PRICE * (cases > 0).sum(axis=1)
+        if not costs[best := np.round(costs, 2).argmin()] < costs[0]:  # Without tags, two kinds tie.
+            return means[0], sigmas[0, :, None] * np.linalg.inv(np.linalg.cholesky(scaled[0])).T
+        spreads = cases[best]
+
+
+def _of_tables(solution: Solution) -> Floats:
+    """Each column of their `flaws`, by row of their product."""
+    problem, lineariser = solution.problem, solution.lineariser
+    flaws = np.zeros((len(lineariser.row_of), 2))
+    for at in np.flatnonzero(problem.is_table).tolist():
+        if (table := problem.claims[at].table) and table.flaws is not None:
+            flaws[problem.row_start[at] : problem.row_start[at + 1]] = table.flaws
+    return np.array([np.bincount(lineariser.row_of + 1, x, len(lineariser.rows) + 1)[1:] for x in flaws.T])
+
+
+def _stated(problem: Problem, d: Floats) -> _Stated:
+    """Lengths are as believed. Stated ones share their noise with the residuals, which looks like a scale."""
+    group, dim, starts = problem.group, problem.group.dim, problem.numbers.coordinate_start
+    likely, claim_of = likely_errors(group), owners(starts)
+    robot = ints(robot % 2**63 for robot, _ in problem.keys.poses)[problem.anchor[claim_of]]
+    is_step = problem.of_kind(Kind.PIECE) | np.array([claim.odometry for claim in problem.claims], dtype=bool)
+    stretch, offsets = np.zeros(len(robot)), np.zeros((len(robot), len(likely)))
+
+    ends = problem.pose_ends[
+        (is_step | problem.of_kind(Kind.CONDITIONAL))[problem.end_claim[problem.pose_ends]]
+    ]
+    at = problem.end_coordinate[ends, None] + np.arange(group.dof)
+    stretch[at[:, :dim]] = -group.inverse(problem.end_value[ends])[:, :dim] + d[at[:, :dim]]
+    at = at[is_step[problem.end_claim[ends]]]  # Whatever states no offsets counts as one step.
+    offsets[at, WHEELS] = stretch[at]
+    weights = tables.diagonal(problem.factor_information)[at[:, dim:], None]
+    offsets[at[:, dim:], GYRO] = np.eye(group.dof - dim) / np.sqrt(np.where(weights > 0, weights, np.inf))
+    for ends, count in (problem.point_ends, dim), (problem.polar_ends, 1):
+        seen = ends[
+            (problem.anchor[problem.end_claim[ends]] > 0) & (problem.end_node[ends] >= problem.pose_count)
+        ]
+        at = problem.end_coordinate[seen, None] + np.arange(count)
+        stretch[at] = problem.end_value[seen, :count] + d[at]
+
+    bias, excess, best = np.zeros(len(robot)), np.zeros(len(is_step)), dict[int, Calibration]()
+    given: dict[int, Floats] = {}
+    for n, claim in enumerate(problem.claims):
+        if (calibration := claim.calibration) and (factor := claim.factor):
+            excess[n], owner = calibration.variance - 1, factor.anchor[0]
+            if factor.offsets is not None:
+                given[n] = factor.offsets
+            if factor.bias is not None:
+                bias[starts[n] : starts[n + 1]] = factor.bias
+            elif calibration.yaw_sigma <= best.get(owner, calibration).yaw_sigma:
+                best[owner] = calibration  # An owner knew less when it issued its first pieces.
+    offsets[runs(starts, ints(given))] = np.concatenate([offsets[:0], *given.values()])
+    robots, errors = ints(sorted(best)), np.array([*(best[x].errors for x in sorted(best)), 0 * likely])
+    which = np.where(np.isin(robot, robots), robots.searchsorted(robot), -1)
+    known = np.einsum("nk,nk->n", offsets, errors[which])
+    kinds = np.column_stack([stretch * _STRETCH, (offsets * likely)[:, [WHEELS, YAW]]])
+    return _Stated(robot, kinds, known, bias, excess[claim_of])
