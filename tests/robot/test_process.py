@@ -263,4 +263,6 @@ def test_a_robot_whose_archive_is_damaged_while_it_runs_starts_again_without_it(
         file.write(b"\xa5" * (path.stat().st_size - 4096))
     launch(1, udp_port=addresses[1][1], peers={0: addresses[0]})  # It asks for the records.
     status = robot.status_when(lambda status: status.peers and not status.belief_version.startswith(life))
-    assert (status.acknowledged, robot.process.poll(), robot.errors.read_text()) == (9, None, "")
+    assert (status.acknowledged, robot.process.poll()) == (9, None)
+    (said,), (damage,) = robot.errors.read_text().splitlines(), status.links["archive_damage"]
+    assert "archive.sqlite was damaged" in said and damage in said

@@ -151,6 +151,7 @@ class _Process:
         opened.callback(disk.close)
 
         worker = Worker(front, back, threads, self._clock)
+        opened.callback(worker.disk.close)
         calls = self._gate.calls = Calls(front, worker, udp, peers, self._clock)
         opened.enter_context(closing(calls.radio))
         calls.radio.pump()

@@ -18,6 +18,7 @@ from driftmap.robot.errors import Refusal
 from driftmap.robot.front import Front
 from driftmap.robot.heap import trim_heap
 from driftmap.robot.queries import Answer, Query
+from driftmap.robot.syncing import RESTARTING, DiskThreads
 from driftmap.system.clock import Clock
 
 MAX_WAITING_QUERIES = 1024  # Different ones; equal queries wait as one.
@@ -26,8 +27,7 @@ MAX_CACHED_ANSWERS = 16
 LARGE_JOB_S = 0.015  # Of CPU.
 TRIM_AFTER_S = 3.0  # With no large job, so that solves in quick succession reuse their memory.
 TRIM_AT_LATEST_S = 15.0  # A robot that never rests must still give back the holes in its heap.
-
-_RESTARTING = "the robot is starting again from its disk"
+DISK_PATIENCE_S = 0.02  # A step that waits no longer for the disk is not held up by a query.
 
 T = TypeVar("T")
 
@@ -106,6 +106,7 @@ class Worker:
     def __init__(self, front: Front, back: Back, threads: BackThreads, clock: Clock) -> None:
         self._front, self._back, self._threads, self._clock = front, back, threads, clock
         self._loop = asyncio.get_running_loop()
+        self.disk = DiskThreads()
         self._waiting: dict[Query, _Waiting] = {}
         self._handovers = 0
         self._handed_version = front.belief_version
@@ -124,7 +125,7 @@ class Worker:
         `size` ranks the queries by their cost. A query is dropped once all its callers are cancelled.
         """
         if self._failure is not None:
-            raise Refusal(503, _RESTARTING)
+            raise Refusal(503, RESTARTING)
         if self._handed_version == self._front.belief_version and query in self._cache:
             return self._cache[query]
         if query not in self._waiting and len(self._waiting) >= MAX_WAITING_QUERIES:
@@ -148,7 +149,7 @@ class Worker:
         if self._failure is None:
             await self._stepped.wait()
         if self._failure is not None:
-            raise Refusal(503, _RESTARTING)
+            raise Refusal(503, RESTARTING)
 
     async def next_event(self) -> None:
         """Returns once the front may have news."""
@@ -165,7 +166,7 @@ class Worker:
         """Turns the waiting queries away, and makes `run` raise this once the back's thread is idle."""
         self._failure = failure
         while self._waiting:
-            self._waiting.popitem()[1].reply.set_result(Refusal(503, _RESTARTING))
+            self._waiting.popitem()[1].reply.set_result(Refusal(503, RESTARTING))
         self._stepped.set()
         self._wake()
 
@@ -199,10 +200,26 @@ class Worker:
         thread = self._threads.prompt if self._front.is_awaited(now_s) else self._threads.usual
         inbox = self._front.take_inbox(now_s)
         self._note_handover()
-        outcome = await thread.run(partial(self._back.step, inbox, now_s))
+        draft = await thread.run(partial(self._back.think, inbox, now_s))
+        took_s = self._account("step", now_s)
+        is_written = not draft.writes or await self._on_disk(partial(self._back.write, draft))
+        outcome = self._back.conclude(draft, is_written)
+        if self._failure is None and (sync := self._front.prepare(outcome)):
+            await self._on_disk(sync)
         if self._failure is None:
-            self._front.apply(outcome, self._clock.steady_s - now_s)
-        self._queries_until_s = now_s + 2 * self._account("step", now_s)
+            self._front.apply(outcome, took_s)
+        self._queries_until_s = now_s + 2 * took_s
+
+    async def _on_disk(self, job: Callable[[], T]) -> T:
+        """It answers queries meanwhile."""
+        done, patient_s = self.disk.run(job), self._clock.steady_s + DISK_PATIENCE_S
+        done.add_done_callback(lambda _: self._wake())
+        while not done.done():
+            if (now_s := self._clock.steady_s) >= patient_s and self._waiting:
+                await self._answer_one(now_s)
+            else:
+                await self._sleep(patient_s if self._waiting else math.inf)
+        return done.result()
 
     async def _answer_one(self, now_s: float) -> None:
         query = min(self._waiting, key=lambda each: self._waiting[each].size)

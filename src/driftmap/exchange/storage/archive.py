@@ -88,6 +88,10 @@ class MemoryArchive(SpanIndex):
         """Make these survive a power loss, before they are added to `sums`. Returns whether it could."""
         return self.on_secure is None or self.on_secure(differences)
 
+    def write_ahead(self, differences: list[Difference]) -> Callable[[], object] | None:
+        """A sync for any thread. Then `secure` needs none for these, nor `sync` for what is saved."""
+        return None
+
     def close(self) -> None:
         """Save, and let go of any files."""
 

@@ -10,7 +10,7 @@ import heapq
 import logging
 import sqlite3
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from operator import attrgetter
 from pathlib import Path
@@ -37,6 +37,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.messages import Change, Record
 from driftmap.model.spans import Held
 from driftmap.system import databases
+from driftmap.system.files import sync_path
 
 _LOG = logging.getLogger(__name__)
 RECENT_BYTES = 2_000_000  # Of memory, for records that are not filed yet.
@@ -188,6 +189,10 @@ class SqliteArchive(MemoryArchive):
         self._entries: list[Held] = []
         self._advanced: dict[Source, int] = {}
         self._failing = False
+        self._ahead: list[Difference] = []  # Written, and yet to be secured.
+        self._synced: tuple[
+            object, ...
+        ] = ()  # As of the last `write_ahead` that is durable: it, and `_written`.
         db = self._db
         self._format = _format_of(db)
         databases.require_whole(db, "quick_check")
@@ -261,12 +266,14 @@ class SqliteArchive(MemoryArchive):
             return
         self._save_records()
         if self._paged_sums.unsaved:
-            self._save_sums([])
+            self._save_sums(self._ahead)
 
     def sync(self) -> bool:
         self.save()
         if self._failing or self._paged_sums.unsaved:
             return False
+        if self._synced[1:] == self._written():
+            return True
         try:
             self._db.execute("PRAGMA wal_checkpoint")  # It syncs what earlier saves have left unsynced too.
         except databases.ERRORS as error:
@@ -274,7 +281,25 @@ class SqliteArchive(MemoryArchive):
             return False
         return True
 
+    def write_ahead(self, differences: list[Difference]) -> Callable[[], object] | None:
+        if not self._can_write() or (differences and not self._save_sums(differences)):
+            return None
+        self._ahead, written = differences, self._written()
+
+        def sync() -> None:
+            with suppress(OSError):
+                sync_path(databases.beside(self._path, "-wal"))
+                self._synced = differences, *written
+
+        return sync
+
+    def _written(self) -> tuple[object, int]:
+        return self._db, self._db.total_changes
+
     def secure(self, differences: list[Difference]) -> bool:
+        ahead, self._ahead = self._ahead, []
+        if self._synced[:1] == (ahead,) and ahead == differences:
+            return True
         if not self._can_write():
             return False
         self._db.execute("PRAGMA synchronous = FULL")

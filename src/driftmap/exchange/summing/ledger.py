@@ -56,14 +56,19 @@ class Ledger:
         self._served: dict[int, int] = {}  # By sum: a version that may be a neighbour's only boundary.
         self._composed: dict[tuple[int, int, int], Transfer] = {}
 
-    def append(self, increments: Iterable[Increment]) -> None:
-        """Add the robot's own increments, after any that the disk refused before."""
+    def to_secure(self, increments: Iterable[Increment]) -> list[Difference]:
+        """The robot's own increments, after any that the disk refused before."""
+        unsecured = self.unsecured.copy()
         for new in increments:
-            last = max((d.stop for d in self.unsecured if d.sum == new.sum), default=self.sums.held(new.sum))
+            last = max((d.stop for d in unsecured if d.sum == new.sum), default=self.sums.held(new.sum))
             if new.version != last + 1 or not 0 <= new.sum < 2**48 or len(new.body) > MAX_BYTES // 2:
                 raise ValueError(f"version {new.version} of sum {new.sum} can't be added to version {last}")
             absorbs = self.sums.with_theirs(new.absorbs)
-            self.unsecured.append(Difference(new.sum, last, new.version, new.body, absorbs))
+            unsecured.append(Difference(new.sum, last, new.version, new.body, absorbs))
+        return unsecured
+
+    def append(self, increments: Iterable[Increment]) -> None:
+        self.unsecured = self.to_secure(increments)
         if self.unsecured and self._archive.secure(self.unsecured):
             secured, self.unsecured = self.unsecured, []
             for difference in secured:
