@@ -3,6 +3,8 @@
 import pytest
 
 from driftmap.model.measurements import PeerSighting
+from driftmap.virtual.aims import new_drives
+from driftmap.virtual.trial import Trial
 from tests.engines.clustered.fleet.table import renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, drive, new_id_is_unused  # noqa: F401
@@ -59,3 +61,7 @@ def test_one_that_was_made_before_the_new_drive_stays_with_the_old_id(clock_s):
     table.restart(NEW_ID)
     table.rest().assert_right()
     assert not len(table.snapshot(1).evidence.redirected)
+
+
+def test_one_to_the_first_drive_that_the_new_one_has_rejected_is_not_rejected_for_good():
+    assert Trial(new_drives(70057), "clustered").run().violation is None

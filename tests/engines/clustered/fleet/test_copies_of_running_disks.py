@@ -1,5 +1,7 @@
 """Robot 0 comes back on a backup that was copied while it ran, and is given its old log or a new drive."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -79,3 +81,17 @@ def test_the_old_log_is_taken_back_whatever_its_pauses(is_alone, shift_s):
     table.run_for(5.0)
     table.rest().assert_exact()
     assert not table.total("outcasts") and not table.total("unconfirmed")
+
+
+def test_it_shows_though_the_first_drive_was_lost_between_its_last_term_and_its_last_mark():
+    table = Table({0: (first := drive(500, 1)), 1: drive(300, 2, 20.0), NEW_ID: []})
+    table.run_until(18.0)
+    disk = table.backup(0)
+    while table.included(1)[0] != [[0, len(first) - 1]]:
+        table.run_for(0.02 if table.now_s > first[-1].t else 1.0)
+    assert not table.engine(0).progress().is_done
+    table.restore(0, disk)
+    swap = SimpleNamespace(table=table, first=first, kept=table.acknowledged[0] + 1, kind={})
+    onward(swap, 20, table.now_s + 4.0)
+    table.run_for(15.0)
+    assert table.status(0).state == "stalled" and table.rename(0, NEW_ID).first == swap.kept

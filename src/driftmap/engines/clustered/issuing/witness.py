@@ -2,6 +2,8 @@
 
 Such a log ends in the middle of a life, of which the fleet keeps only the first marks and the newest. A new
 drive would not show until it was as long as all that was lost. With a witness it shows within a term.
+
+A robot that has paused floods its newest mark only once it is done. Until then only its neighbours have it.
 """
 
 from array import array
@@ -12,7 +14,7 @@ from collections.abc import Iterator, Mapping
 from driftmap.engines.clustered.wire.lineage import CHAPTERS, Chapter, Testimony, name_of
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
 from driftmap.engines.clustered.wire.topics import LINEAGE_TOPIC, STATE_TOPIC
-from driftmap.model.messages import Change
+from driftmap.model.messages import Change, Letter
 
 _NEAR_HOPS = 1  # So that what it keeps does not grow with the fleet.
 _CHECK_BITS = 16
@@ -23,6 +25,11 @@ class Witness:
         # By robot and life: each mark as one number, ascending.
         self._marks = defaultdict[tuple[int, int], "array[int]"](lambda: array("Q"))
         self._returns: list[tuple[int, Chapter]] = []
+        self._confided: dict[tuple[int, int], Testimony] = {}
+
+    def read(self, letter: Letter) -> None:
+        said = Testimony.from_bytes(letter.body)
+        self._confided[said[:2]] = max(said, self._confided.get(said[:2], said))
 
     def hear(self, change: Change, hops: Mapping[int, int]) -> None:
         """A change in other robots' records."""
@@ -46,3 +53,6 @@ class Witness:
                 for seq, checksum in (divmod(mark, 2**_CHECK_BITS) for mark in known[at : at + 1]):
                     span = ~name_of(robot, first.parent + seq)
                     yield span, Testimony(robot, first.parent, (seq, checksum)).to_bytes()
+                said = self._confided.get((robot, first.parent))
+                if said and said.mark and said.mark[0] > first.inherited and at == len(known):
+                    yield ~name_of(robot, first.parent + said.mark[0]), said.to_bytes()
