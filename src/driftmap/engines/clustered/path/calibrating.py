@@ -32,8 +32,8 @@ from driftmap.model.arrays import Floats, Ints
 _SPAN_BLOCKS, _SPANS = 2, 8  # One fit has 400 steps, and an estimate pools 160 s at 20 poses a second.
 _REACH = 48  # Spans, within which it looks for those that have tags.
 _FEWEST_STEPS, _MOST_LANDMARKS = 16, 24  # Of one fit.
-# Before any evidence: the odds of any error, of each one in the odometry besides, and of a lag besides.
-_ANY_ODDS, _EACH_ODDS, _LAG_ODDS = 0.1, 0.5, 1e-4
+# Before any evidence: the odds of any error, and of each one besides. Gravity steadies most roll and pitch.
+_ANY_ODDS, _USUAL_ODDS, _TILT_ODDS, _LAG_ODDS = 0.1, 0.5, 0.01, 1e-4
 _NOTE = b"calibration"
 _VARIANCES = 3.0 ** np.arange(8)  # Of the steps, over the stated: those that are tried.
 _PRICE = gate(1)  # Of any but the first, in χ².
@@ -100,7 +100,8 @@ def _estimate(group: Group, shown: list[_Shown]) -> Calibration:
 def _cases(count: int) -> tuple[Floats, Floats]:
     """Which errors each has, and the logarithm of its odds."""
     has = np.array(list(product((0.0, 1.0), repeat=count)))
-    return has, has @ np.log([*[_EACH_ODDS] * (count - 1), _LAG_ODDS]) + np.log(_ANY_ODDS) * has.any(axis=1)
+    each = [_USUAL_ODDS, *[_TILT_ODDS] * (count - 3), _USUAL_ODDS, _LAG_ODDS]
+    return has, has @ np.log(each) + np.log(_ANY_ODDS) * has.any(axis=1)
 
 
 def _of_span(store: Store, issued: Issued, first: int, screened: int | None, false: Ints) -> list[_Shown]:
