@@ -39,6 +39,12 @@ def test_with_no_noise_the_truth_is_about_one_sigma_away(dimension, spacing_m, t
     assert excess(findings) < 1.3
 
 
+def test_surveys_are_kept_against_biased_sums_and_the_means_stay_the_batchs():
+    fleet = at_rest({"duration_s": 120, "noise.heading_bias": 0.0035, "rates.closures_per_min": 0}, 5, 4)
+    assert not len(fleet.snapshot(0).evidence.rejected)
+    assert all(each.near and each.inside > 0.9 * each.scored for each in findings_of(fleet))
+
+
 def test_sound_sensors_widen_nothing():
     assert max(each.median_ratio for each in findings_of(at_rest({}))) < 1.06
 
