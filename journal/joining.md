@@ -9,9 +9,18 @@
 | take the address of any sealed datagram, unless it is a greeting and the link works | the first cure, and the three robots met. But a beacon is the same bytes every time, so once a link stalled, an old one from anywhere took the peer's address, even one that was named |
 | change the address only in a handshake | not built. A vehicle that roams in mid-session would be deaf until the session closed, 30 s later |
 | follow the newest fresh datagram, and challenge the new path, as QUIC does | not built. It needs a new message, since a datagram that was lost the first time is fresh when it comes again |
-| **keep two sets of addresses** | chosen. A greeting *claims* an address, which gets only the answering greeting. A fresh datagram *proves* one, which is added beside the others. The wire is unchanged |
+| **keep two sets of addresses** | chosen. A greeting *claims* an address, which gets only greetings. A fresh datagram *proves* one, which is added beside the others. The wire is unchanged |
 
 The price is that after a move in mid-session, datagrams go to both addresses for 30 s. With claims counted as proofs, both tests of old datagrams fail.
+
+A robot in a crowd beacons seldom, starts one handshake a second, and counts on the others to answer its beacon. That suits the air, where all hear each other, but not vehicles that name only one relay.
+These are the seconds until all were joined to it, on perfect links:
+
+| a claimed address gets | 20 vehicles | 40 | 100 |
+| --- | --- | --- | --- |
+| hellos alone | 21 | 51 | 140 |
+| the usual beacons too | 8 | 17 | 41 |
+| **and one beacon at once, for each new life** | 0.1 | 0.1 | 0.1 |
 
 ## Who is refused?
 

@@ -4,12 +4,15 @@ import socket
 import time
 from contextlib import suppress
 
+from driftmap.exchange import Exchange
 from driftmap.exchange.links.channel import handle_of
-from driftmap.exchange.links.greeter import Sender
-from driftmap.exchange.wire import GREETING_BYTE, SESSION_BYTE
+from driftmap.exchange.links.greeter import Greeter, Sender
+from driftmap.exchange.storage.archive import MemoryArchive
+from driftmap.exchange.wire import SESSION_BYTE
 from driftmap.robot.addresses import MOST_REFUSED, AddressBook
 
-GREETING, FRAME = bytes([GREETING_BYTE]) * 20, bytes([SESSION_BYTE]) * 20
+GREETER = Greeter(0, 0, b"", {}, bool, shared_channel=True)
+GREETING, CRY, FRAME = GREETER.poll(0.0)[0][1], GREETER.cry(b"news"), bytes([SESSION_BYTE]) * 20
 HERE, THERE, ELSEWHERE = (("127.0.0.1", port) for port in (1, 2, 3))
 
 
@@ -23,8 +26,10 @@ def test_an_old_greeting_from_another_address_gets_a_greeting_and_nothing_else()
     book = AddressBook(0, {})
     book.hear(Sender(1, 7, "fresh"), HERE, 0.0)
     book.hear(Sender(1, 7, "sealed"), ELSEWHERE, 500.0)
-    assert book.destinations(1, FRAME, 501.0) == book.destinations(None, GREETING, 501.0) == {HERE}
-    assert book.destinations(1, GREETING, 501.0) == {HERE, ELSEWHERE}
+    assert book.destinations(1, FRAME, 501.0) == book.destinations(None, CRY, 501.0) == {HERE}
+    assert (
+        book.destinations(1, GREETING, 501.0) == book.destinations(None, GREETING, 501.0) == {HERE, ELSEWHERE}
+    )
     assert book.destinations(1, GREETING, 600.0) == {HERE}
 
 
@@ -89,3 +94,17 @@ def test_old_datagrams_from_another_address_draw_none_of_a_silent_peers_session(
                 while True:
                     drawn.append(tape.recv(2000))
         assert all(handle_of(datagram) is None for datagram in drawn)
+
+
+def test_a_crowd_that_names_only_one_relay_is_joined_in_seconds():
+    nodes = [Exchange(robot, 1, MemoryArchive(), b"key") for robot in range(41)]
+    books = [AddressBook(robot, {0: ("host", 0)} if robot else {}) for robot in range(41)]
+    for now_s in (tick / 20 for tick in range(100)):
+        for robot, node in enumerate(nodes):
+            for to, datagram in node.poll(now_s):
+                for _, other in books[robot].destinations(to, datagram, now_s):
+                    if sender := nodes[other].receive(datagram, now_s):
+                        books[other].hear(sender, ("host", robot), now_s)
+                        if books[other].welcomes(sender):
+                            nodes[robot].receive(nodes[other].beacon, now_s)
+    assert len(nodes[0].reachable) == 41

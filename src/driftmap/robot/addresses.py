@@ -1,15 +1,14 @@
 """Where a robot with no simulator finds its peers, and whom it has refused.
 
 A greeting is the same every time, so a copy of one can come from anywhere. Its address is only *claimed*, and
-gets nothing but the answering greeting. An address is *proved* by a datagram that can't have been heard
+gets nothing but greetings. An address is *proved* by a datagram that can't have been heard
 before. A stray copy may thus add an address, but never displaces one: that takes half a minute in which
 the robot is heard elsewhere, or a new life of it.
 """
 
 from collections.abc import Mapping
 
-from driftmap.exchange.links.channel import handle_of
-from driftmap.exchange.links.greeter import Sender
+from driftmap.exchange.links.greeter import Sender, carries_no_news
 from driftmap.model.answers import Refused
 from driftmap.robot.settings import Address
 
@@ -31,6 +30,7 @@ class AddressBook:
         self._proved: _Heard = {}
         self._lives: dict[int, tuple[int | None, int]] = {}  # Of the last two sessions with each robot.
         self._refused: dict[Address, tuple[float, Refused]] = {}
+        self._welcomed: set[Sender] = set()
 
     def hear(self, sender: Sender, address: Address, now_s: float) -> None:
         robot = sender.robot
@@ -47,15 +47,22 @@ class AddressBook:
         while len(heard) > min(MOST_ADDRESSES, len(_recent(heard, now_s))):
             del heard[next(iter(heard))]
 
+    def welcomes(self, sender: Sender) -> bool:
+        """Whether it is new, and so gets a beacon at once. In a crowd the next may be far off."""
+        if sender.proof != "sealed" or sender in self._welcomed:
+            return False
+        self._welcomed.add(sender)
+        return True
+
     def destinations(self, to: int | None, datagram: bytes, now_s: float) -> set[Address]:
         """Of a datagram for one robot, or for all."""
-        if to is None:
-            return {*self._named.values()}.union(*self._proved.values())
-        found = {*self._proved.get(to, ())}
-        if handle_of(datagram) is None:
-            found |= _recent(self._claimed.get(to, {}), now_s)
-        if to in self._named and (not found or handle_of(datagram) is None):
-            found.add(self._named[to])
+        is_greeting, found = carries_no_news(datagram), set[Address]()
+        for robot in {*self._named, *self._claimed, *self._proved} if to is None else [to]:
+            found.update(proved := self._proved.get(robot, {}))
+            if is_greeting:
+                found |= _recent(self._claimed.get(robot, {}), now_s)
+            if robot in self._named and (is_greeting or not proved):
+                found.add(self._named[robot])
         return found
 
     def refused(self, now_s: float) -> list[Refused]:

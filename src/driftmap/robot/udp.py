@@ -108,6 +108,8 @@ class Radio:
                 )
                 if address and sender is not None:
                     self._book.hear(sender, address, now_s)
+                    if self._book.welcomes(sender):
+                        self._send_to(address, self._front.exchange.beacon)
         return False
 
     def _read(self) -> tuple[list[envelope.Addressed], Address | None]:
@@ -140,5 +142,8 @@ class Radio:
             return
         for to, datagram in datagrams:
             for address in self._book.destinations(to, datagram, now_s):
-                with suppress(OSError):
-                    self._udp.sendto(datagram, address)
+                self._send_to(address, datagram)
+
+    def _send_to(self, address: Address, datagram: bytes) -> None:
+        with suppress(OSError):
+            self._udp.sendto(datagram, address)

@@ -61,6 +61,11 @@ def foreign_sender(datagram: bytes) -> Sender | None:
     return Sender(greeting.sender, greeting.life, "none") if isinstance(greeting, Beacon) else None
 
 
+def carries_no_news(datagram: bytes) -> bool:
+    """Whether one of the robot's own is a mere beacon or hello."""
+    return datagram[0] == GREETING_BYTE and not isinstance(decode_greeting(datagram[1:-MAC_BYTES]), Cry)
+
+
 class _Attempt:
     __slots__ = ("due_s", "heard_s", "serial", "started_s", "theirs", "tries")
 
@@ -86,7 +91,7 @@ class Greeter:
         self._hello_gap_s = SHARED_HELLO_GAP_S if shared_channel else HELLO_GAP_S
         self._at_once = SHARED_HANDSHAKES if shared_channel else math.inf
         self._random = random.Random(robot << 32 | life)
-        self._beacon = self._wrap(Beacon(robot, life))
+        self.beacon = self._wrap(Beacon(robot, life))
         self._beacons_sent = 0
         self._beacon_s = self._bridged_s = -math.inf
         self._jitter = 1.0
@@ -129,7 +134,7 @@ class Greeter:
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         out, self._replies = self._replies, []
         if now_s >= self._next_beacon_s():
-            out.append((None, self._beacon))
+            out.append((None, self.beacon))
             self._beacons_sent += 1
             self._beacon_s, self._jitter = now_s, self._random.uniform(0.75, 1.25)
             silence_s = 10 + 3 * len(self._heard) / ECONOMY.beacons_heard_per_s
