@@ -102,6 +102,7 @@ def last_poses(group: Group, belief: Belief, anonymous: Ints, words: dict[int, l
 
 def _hung(group: Group, belief: Belief, anonymous: Ints, word: Word) -> tuple[int, _Hung] | None:
     said, own = word.said, anonymous[(anonymous[:, 0] == word.robot) & (anonymous[:, 1] <= word.seq)]
+    own = own[own[:, 2] >= word.seq - said.seqs] if word.seq < _ANY else own
     if len(said.offset) not in (0, group.dof):
         return None
     private = dict(own[own[:, 2].argsort(), 3:].tolist())

@@ -43,6 +43,8 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
         return start, Window.of(chain, view.surroundings, *pinned)
 
     window, group = grown(store.group, number, number, window_over)[1], store.group
+    if window.first_pinned and window.reach(*[len(window.poses) - 1] * 2)[0] > 0:
+        window = window.unpinned()  # The tags have taken over, and from so far the pin is a poor frame.
     if not window.first_pinned and len(window.landmarks) < group.dim:
         return None
     shift = window.response(*view.forces.on(int(window.poses[0]), bare.pose))[-1]
@@ -52,7 +54,8 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
     stated = _in_frames(window, frames, poses)
     places = group.to_local(frames[:, None], points[:, order]).reshape(len(points), -1)
     above = wire.LEVER_M * (ups @ group.rotation(frames)).reshape(len(ups), -1)
-    bare = bare._replace(pin=int(window.poses[0]) if window.first_pinned else None)
+    pin, seqs = int(window.poses[0]) if window.first_pinned else None, window.chain.seqs
+    bare = bare._replace(pin=pin, seqs=int(np.ptp(seqs)) if len(seqs) else 0)
     for count in range(0 if window.first_pinned else group.dim, len(order) + 1):
         said = bare._replace(tags=(*window.landmarks[order[:count]].tolist(), *[wire.UP] * ups.shape[1]))
         some = np.hstack([places[:, : count * group.dim], above])

@@ -58,6 +58,7 @@ class Whereabouts(NamedTuple):
     skews: Numbers = ()
     gains: Numbers = ()  # By the pose's coordinate, then by the tags' coordinates that the frame leaves free.
     pin: int | None = None
+    seqs: int = 0  # It rests on the sightings among so many of the last that its owner had shared.
 
     @property
     def taken_s(self) -> float:
@@ -79,7 +80,7 @@ class Whereabouts(NamedTuple):
         last_bits = np.diff(np.array([ms / 1000, self.t]).view(np.int64)).tolist()
         tags, since_ms = gaps(self.tags).tolist(), min(1000 * shift_s + 1000, _LATEST_MS) - ms
         columns = [
-            [self.pose, since_ms, *self.offset, *tags[:1]],
+            [self.pose, since_ms, self.seqs, *self.offset, *tags[:1]],
             [self.ticks],
             [*last_bits, *self.sizes, *tags[1:]],
             [*self.skews],
@@ -92,12 +93,13 @@ class Whereabouts(NamedTuple):
 
     @classmethod
     def of_columns(cls, columns: list[list[int]], shift_s: int) -> "Whereabouts":
-        (pose, since_ms, *large), (ticks,), (last_bits, *small), skews, gains, back = (columns + [[]] * 3)[:6]
+        (pose, since_ms, seqs, *large), (ticks,), (last_bits, *small) = columns[:3]
+        skews, gains, back = (columns + [[]] * 3)[3:6]
         rounded = np.array([(min(1000 * shift_s + 1000, _LATEST_MS) - since_ms) / 1000])
         t, dof = (rounded.view(np.int64) + last_bits).view(np.float64).item(), len(large) // 3 * 3
         tags = np.cumsum(np.array(large[dof:] + small[dof:], np.int64)).tolist()
         numbers = (*large[:dof],), (*small[:dof],), (*tags,), (*skews,), (*gains,)
-        return cls(pose, t, ticks, *numbers, pose - back[0] if back else None)
+        return cls(pose, t, ticks, *numbers, pose - back[0] if back else None, seqs)
 
 
 def placed(group: Group, frames: Floats, points: Floats, offsets: Floats, slopes: Floats) -> Floats:
