@@ -41,9 +41,9 @@ done, so its sums went to seq 428 and its mark to 234. And three of my tests pas
 **Not built.** A mark every second would also catch a drive that goes on by odometry. By estimate it would be 1.6 kB a second on every link at 400 robots.
 The mends send nothing more. Their CPU was not measured; they read the log only when the robot's summed ranges or its measurements off the path change.
 
-## What is left
+## What was left
 
-Each has an expected failure in `test_new_disks.py` or `test_new_disks_that_fail.py`.
+[Writers and breaks](writers-and-breaks.md) has since closed these, and [troubled disks](troubled-disks.md) the 503s.
 
 - **A false 409.** A new disk is tried out of range and switched off, and the fleet casts out its drive. The first disk, put back, still yields to it and needs a new id.
   Nothing is lost, but peers' closures then name the wrong drive. A verdict that the fleet reached without the robot should stand; but then a dead second drive with its clock behind would win for good.

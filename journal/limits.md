@@ -12,6 +12,8 @@ known issues, or one of these. The test for being here is that two worlds give a
 | an old disk leaves out its last poses, and other measurements under used `seq`s stall a robot | peers' evidence names measurements that no log has, so no batch solution over it exists |
 | what a lost disk had never shared is as old as its second post | a cut-off robot takes measurements in and is wiped, or else its client held them back. Every later input is equal, and the first post's time differs |
 | if both logs of one id are dead, clocks say which stands | two drives among strangers to each other, in either order, leave the same records but for their times |
+| a few measurements on a copy of a running disk, whose `t` runs on with no [break](writers-and-breaks.md), pass for the old ones | a term and a mark have far fewer bits than their measurements. So two first drives leave the fleet the same bytes, and these measurements are of one and not the other. A byte for each would be 13 kB/s at 400 robots, which is more than a link. The status counts them as `unconfirmed` |
+| a closure to a pose that two drives of one id may both have | it has only an id and a pose number, and a client that means either posts the same bytes. It goes to the drive that the vehicle was on by then, and is judged there. `evidence.redirected` says so |
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
 | a false measurement that nothing contradicts | the data are those of a mine in which it is true |
@@ -38,4 +40,4 @@ known issues, or one of these. The test for being here is that two worlds give a
 | --- | --- |
 | wheels that spin unseen, against one prior or survey, or up to four closures from one spot | the data are those of sound wheels and that one false measurement, which is far more common. A stand is covered even then |
 | a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk, inside a raw piece with tags | a term or a piece has a few numbers for each tag, and its lost measurements hundreds. Change their noise so that it stays the same and the pin moves: the inputs are equal, and the closure needs another answer. [Where no answer would feel that](rough-pins.md), two tellings lose nothing. The status has the rest as `left_out` |
-| another robot's closure to a new drive names the old id | it has only an id and a pose number, and both drives may have that pose |
+| holders mix a long drive on a running copy, if its `t` has no break and its robot dies | a short one is a limit, above. A grid of marks would show a long one, for a few percent more bytes |

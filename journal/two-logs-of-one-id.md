@@ -63,7 +63,9 @@ These were reasoned, and not built.
 - I first kept replaced records in the archive, beside relics. A start then took them for relics, so a restart changed a belief (seed 9102818). Offering them as relics all the time made that seed lose 35 measurements
   instead, which I did not trace. They are now notes, and unused unless a life is cast out.
 
-## What is left
+## What was left
+
+[Writers and breaks](writers-and-breaks.md) has since closed the first two, and redirects the closures.
 
 - That last drive still shows only at the next mark, about 15 s on, unless it begins with a `start` or a prior. Until then the robot works from two logs at once.
   [Later tests](breaking-second-lives.md) traced and mended the search's seeds 201 and 206, and found more.

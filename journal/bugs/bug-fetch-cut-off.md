@@ -6,7 +6,7 @@
 
 **Fix.** The two are separate now. While every neighbour's answers are overdue, which takes about 1 s, the robot answers from what it has. If one is heard again, it goes back to fetching.
 
-**Cost.** On a flapping link a client may see an answer, then 503, then a fuller answer.
+**Cost.** On a flapping link a client may see an answer, then 503, then a fuller answer. That has [since gone](../troubled-disks.md).
 
 **Test.** `test_a_wiped_robot_that_is_cut_off_while_it_fetches_answers_at_once`.
 
