@@ -44,6 +44,23 @@ def test_the_pieces_that_it_is_cut_into_bend_as_the_measurements_would(dim, kept
     assert worst < 0.0002 and least > 0.995 and most < 1.005
 
 
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("spacing_m", [8.0, 25.0])
+@pytest.mark.parametrize("step_m", [0.02, 0.2])
+@pytest.mark.parametrize("share", [0.1, 0.5, 0.97])
+def test_so_they_do_among_tags(dim, spacing_m, step_m, share):
+    log = with_prior(dim, drive(dim, 200, step_m=step_m, spacing_m=spacing_m))
+    owner = Owner(dim, log, may_sum=False).feed()
+    piece = max((x.draft for x in owner.last_step.issued.pieces), key=lambda x: x.last - x.first)
+    end = piece.first + int(share * (piece.last - piece.first))
+    owner.fed, owner.pins = next(m.seq for m in log if getattr(m, "to", 0) == end) + 1, [end - 1]
+    owner.restart(keeps_notes=False)
+    owner.step(True)
+    assert end - 1 in owner.last_step.issued.variables() and owner.covered() == list(range(len(log)))
+    owner.fed = len(log)
+    print(dim, spacing_m, step_m, piece.first, end, piece.last, [x.unsure for x in owner.statements() if x.unsure], Judge([owner]).errors())
+
+
 @pytest.mark.parametrize("changed", [20, 150])
 def test_other_measurements_under_its_seqs_are_still_noticed(changed):
     owner = cut_short(2, bent(2, [])[0], 70, [30])

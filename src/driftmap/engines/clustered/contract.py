@@ -97,6 +97,7 @@ class Statement:
     # Of a conditional: the first and last pose that bear on it. It knows of no pin after the first.
     window: tuple[int, int] | None = None
     outdated_by: tuple[int, int] | None = None  # And a range of seqs that no term or sum may have any of.
+    unsure: tuple[int, int] | None = None  # The poses that it places without path which its log has lost.
 
 
 class Surroundings(Protocol):

@@ -56,13 +56,14 @@ class Piece:
     ties: tuple[tuple[int, int], ...] = ()  # As in a `Statement`.
     checked_from: int | None = None  # The checksum is of all from that pose on, if it is an earlier piece's.
     calibration: Calibration | None = None
+    unsure_after: int | None = None  # And then the poses from the next to its anchor may be `unsure`.
 
 
 def draft(piece: Piece) -> Draft:
     cover, factor = piece.cover, piece.expansion
     seq = min([*cover.ranges[:1, 0].tolist(), *(single.seq for single in piece.singles)], default=0)
     ticks = int(cover.taken_s * rounding.TICKS_PER_S)
-    back = [] if piece.checked_from is None else [piece.first - piece.checked_from]
+    back = [piece.first - pose for pose in (piece.checked_from, piece.unsure_after) if pose is not None]
     columns: list[Ints | list[int]] = [
         [ticks, *(number for pose, step in piece.ties for number in (pose - piece.first, step - seq))],
         [piece.checksum, seq, (factor is not None) + 2 * bool(piece.calibration), *back],
@@ -93,7 +94,12 @@ def draft(piece: Piece) -> Draft:
 def checksum_of(first: int, body: bytes) -> tuple[int, int]:
     """Of a piece that starts at that pose, and the first pose that the checksum covers."""
     checksum, _, _, *back = bits.unpack(body)[1].tolist()
-    return checksum, first - sum(back)
+    return checksum, first - sum(back[:1])
+
+
+def singles_in(group: Group, first: int, body: bytes) -> list[Single]:
+    _, head, _, _, *columns = bits.unpack(body)
+    return singles.read(group, columns[(head[2] & 2) + _FACTOR_COLUMNS * (head[2] & 1) :], int(head[1]), first)
 
 
 def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> list[Statement]:
@@ -106,7 +112,8 @@ def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> 
     cover = Cover(seq + ranges.cumsum().reshape(-1, 2), seq + rejected.cumsum(), newest_s)
     claim = _claim(group, owner, first, last, columns, calibration, slopes) if has_factor else None
     measured = singles.read(group, columns[_FACTOR_COLUMNS * has_factor :], seq, first)
-    said = [Statement(claim, cover)] * bool(claim or len(ranges)) + [
+    unsure = (first - int(head[4]) + 1, first - 1) if len(head) > 4 else None
+    said = [Statement(claim, cover, unsure=unsure)] * bool(claim or len(ranges)) + [
         singles.statement(group, owner, single, taken_s, calibration) for single in measured
     ]
     ties = tuple((first + pose, seq + step) for pose, step in ticks[1:].reshape(-1, 2).tolist())
