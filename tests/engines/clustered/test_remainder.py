@@ -44,21 +44,55 @@ def test_the_pieces_that_it_is_cut_into_bend_as_the_measurements_would(dim, kept
     assert worst < 0.0002 and least > 0.995 and most < 1.005
 
 
-@pytest.mark.parametrize("dim", [2, 3])
-@pytest.mark.parametrize("spacing_m", [8.0, 25.0])
-@pytest.mark.parametrize("step_m", [0.02, 0.2])
-@pytest.mark.parametrize("share", [0.1, 0.5, 0.97])
-def test_so_they_do_among_tags(dim, spacing_m, step_m, share):
+def cut_among_tags(dim, spacing_m, step_m, share):
+    """The log ends with a step, so far into the longest piece. The sightings from that pose are lost."""
     log = with_prior(dim, drive(dim, 200, step_m=step_m, spacing_m=spacing_m))
     owner = Owner(dim, log, may_sum=False).feed()
     piece = max((x.draft for x in owner.last_step.issued.pieces), key=lambda x: x.last - x.first)
     end = piece.first + int(share * (piece.last - piece.first))
-    owner.fed, owner.pins = next(m.seq for m in log if getattr(m, "to", 0) == end) + 1, [end - 1]
+    owner.fed, owner.pins = next(m.seq for m in log if getattr(m, "to", 0) == end) + 1, [end - 2]
     owner.restart(keeps_notes=False)
-    owner.step(True)
-    assert end - 1 in owner.last_step.issued.variables() and owner.covered() == list(range(len(log)))
-    owner.fed = len(log)
-    print(dim, spacing_m, step_m, piece.first, end, piece.last, [x.unsure for x in owner.statements() if x.unsure], Judge([owner]).errors())
+    assert end - 2 in owner.step(True).issued.variables() and owner.covered() == list(range(len(log)))
+    return owner, end
+
+
+def assert_at_the_batch(owner, within_m=0.0003):
+    owner.fed, fed = len(owner.log), owner.fed
+    worst, least, most = Judge([owner]).errors()
+    assert worst < within_m and least > 0.999 and most < 1.001
+    assert owner.covered() == list(range(len(owner.log)))
+    owner.fed = fed
+
+
+def is_unsure(owner):
+    return any(statement.unsure for statement in owner.statements())
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("spacing_m", [8.0, 25.0])
+@pytest.mark.parametrize("share", [0.1, 0.5, 0.97])
+def test_a_piece_with_tags_is_cut_as_exactly(dim, spacing_m, share):
+    owner, _ = cut_among_tags(dim, spacing_m, 0.2, share)
+    assert not is_unsure(owner)
+    assert_at_the_batch(owner)
+
+
+def test_where_the_first_poses_hold_has_faded_it_is_unsure_until_the_log_is_whole():
+    owner, _ = cut_among_tags(2, 8.0, 0.02, 0.5)
+    assert is_unsure(owner)
+    assert_at_the_batch(owner, within_m=0.01)
+    owner.fed = len(owner.log)
+    owner.restart(keeps_notes=False)
+    assert owner.path.differs_by() is None and not is_unsure(owner.feed())
+    assert_at_the_batch(owner, within_m=1e-5)
+
+
+def test_nothing_counts_twice_while_the_log_comes_back_among_further_pins():
+    owner, end = cut_among_tags(2, 8.0, 0.2, 0.5)
+    for more, pin in (1, end - 1), (20, end + 2):
+        owner.pins = [*owner.pins, pin]
+        assert pin in owner.feed(owner.fed + more).last_step.issued.variables()
+        assert_at_the_batch(owner)
 
 
 @pytest.mark.parametrize("changed", [20, 150])

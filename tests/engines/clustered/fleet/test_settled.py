@@ -164,13 +164,12 @@ def closure_to_a_cut_log(log, kept=70):
     return table
 
 
-def test_a_closure_that_waits_for_lost_path_stalls_every_robot(monkeypatch):
-    """Among tags, no record says how the lost part of the piece would move that pose."""
+def test_a_closure_inside_a_raw_piece_with_tags_is_used_though_its_end_is_lost(monkeypatch):
     monkeypatch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: True)
     log = located(200, 1)
-    table = closure_to_a_cut_log(log, kept=next(m.seq for m in log if getattr(m, "to", 0) == 55))
-    assert [table.status(robot).state for robot in table.up] == ["stalled"] * 2
-    assert table.status(0).left_out == [(0, len(table.logs[0]) - 1, len(table.logs[0]) - 1)]
+    table = closure_to_a_cut_log(log, kept=next(m.seq for m in log if getattr(m, "to", 0) == 55)).rest()
+    assert table.included(0)[0] == [[0, len(table.logs[0]) - 1]]
+    assert table.findings()[0].worst_m < 0.001
 
 
 def test_that_closure_is_used_since_its_pose_is_still_in_the_log():

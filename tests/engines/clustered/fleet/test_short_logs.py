@@ -1,5 +1,6 @@
 """A robot comes back on an old disk that is never fed again, and closures go on naming what it has left."""
 
+import pytest
 from msgspec.structs import replace
 
 from driftmap.virtual.excuses import ForgivingAuditor
@@ -42,3 +43,38 @@ def test_poses_beside_a_pin_near_the_logs_end_take_up_new_forces():
     table.give(0, [closure(pose, 1, pose, [0.1, 0.1, 0.02]) for pose in range(225, 255)])
     table.run_for(10.0)
     assert_exact(table.rest())
+
+
+SHARP = [0.001, 0.001, 0.0002]
+
+
+@pytest.fixture(params=["summed", "raw"])
+def short(request, monkeypatch):
+    """Robot 1 has lost its path from pose 160 on. If that is raw, the piece began long before."""
+    if request.param == "raw":
+        monkeypatch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: True)
+    table = Table({robot: located(200, robot, step_m=0.02) for robot in (0, 1)}).rest()
+    return cut_short(table, 1, 160)
+
+
+def closed(table, pose, **noise):
+    table.give(0, [replace(pin(pose), **noise)])
+    table.run_for(20.0)
+    return table
+
+
+def test_an_ordinary_closure_at_the_logs_end_is_used(short):
+    assert_exact(closed(short, 160).rest())
+
+
+def test_so_is_a_sharp_one_further_from_it(short):
+    assert_exact(closed(short, 100, sigma=SHARP).rest())
+
+
+def test_a_sharp_one_at_the_end_stalls_every_robot_and_is_listed_until_the_log_is_posted_again(short):
+    table = closed(short, 160, sigma=SHARP)
+    seq = len(table.logs[0]) - 1
+    assert [(x.state, x.left_out) for x in map(table.status, table.up)] == [("stalled", [(0, seq, seq)])] * 2
+    table.give(1, [])
+    table.run_for(10.0)
+    table.rest().assert_exact()

@@ -28,9 +28,10 @@ from driftmap.model.ranges import within, without
 
 _GRID = -24
 _NUDGE = 0.5  # In the piece's sigmas, for central differences of coordinates.
-_ROUNDING = 1e-4  # Of a piece's information, and of its gradient in sigmas.
-_LEAST_HOLD = 0.03  # With less, that rounding is over a tenth of what R says of the pose.
-_FLOOR = 1e-4  # A root has full rank, so R gets this share of F on the tags that it never saw.
+_STEPS = 3
+_LEAST_HOLD = 0.02  # Rounding grows with its inverse square, and with less it is most of what R would say.
+_ROUNDING, _CUBIC_ROUNDING = 1e-4, 0.01  # Shares of F's information that are added to damp it.
+_FLOOR = 5e-4  # A root has full rank, so R gets this share of F where it says nothing.
 
 
 class _Taylor(NamedTuple):
@@ -55,7 +56,9 @@ class _Layout(NamedTuple):
     def shape(self) -> tuple[Floats, Floats]:
         """Of R."""
         group, whole = self.group, self.whole
-        return group.between(self.middle, whole.pose_values[0]), group.to_local(self.middle, whole.landmark_values)
+        return group.between(self.middle, whole.pose_values[0]), group.to_local(
+            self.middle, whole.landmark_values
+        )
 
     def coordinates(self, factor: Factor, moves: Floats) -> Floats:
         """F's or A's, for rows that move the middle pose and all of R with it, and then R's coordinates."""
@@ -63,7 +66,9 @@ class _Layout(NamedTuple):
         pose = middle = group.retract(self.middle, moves[:, :dof])
         if factor is self.whole:
             pose = group.compose(middle, group.retract(last, moves[:, dof : 2 * dof]))
-        points = group.from_local(middle[:, None], points + moves[:, 2 * dof :].reshape(len(moves), *points.shape))
+        points = group.from_local(
+            middle[:, None], points + moves[:, 2 * dof :].reshape(len(moves), *points.shape)
+        )
         gaps = points[:, np.isin(self.whole.landmarks, factor.landmarks)] - factor.landmark_values
         return np.hstack([group.difference(factor.pose_values[0], pose), gaps.reshape(len(moves), -1)])
 
@@ -78,7 +83,10 @@ class _Layout(NamedTuple):
         information = factor.root.T @ factor.root
         gradient = (information + factor.curve + factor.cubic @ d / 2) @ d - factor.target @ factor.root
         hessian = information + factor.curve + factor.cubic @ d
-        plain, mixed = _Taylor(gradient, hessian, factor.cubic, information).along(slopes.T), bends @ hessian @ slopes.T
+        plain, mixed = (
+            _Taylor(gradient, hessian, factor.cubic, information).along(slopes.T),
+            bends @ hessian @ slopes.T,
+        )
         cubic = plain.cubic + sum(mixed.transpose(order) for order in permutations(range(3))) / 2
         return plain._replace(bend=plain.bend + bends @ gradient, cubic=cubic)
 
@@ -92,72 +100,86 @@ def remainder(piece: RawPiece, logged: Chain, last_seq: int) -> Draft | None:
         return None
     seen = logged.sightings.seqs
     logged = logged.keeping(within(said.cover.ranges, seen) & ~among(said.cover.rejected, seen))
-    if not np.isin(logged.landmarks, whole.landmarks).all():
-        return None  # It is of another log.
-    part = expanded_at(logged, whole.landmark_values[np.isin(whole.landmarks, logged.landmarks)])
+    points = whole.landmark_values[np.isin(whole.landmarks, logged.landmarks)]
+    if len(points) < len(logged.landmarks) or not (part := expanded_at(logged, points)):
+        return None
     draft = pieces.draft(Piece(old.first, end, Cover(taken_s=0.0), 0, part))
     start = pieces.statements(group, 0, draft.first, draft.last, draft.body)[0].claim
     assert start and start.factor
-    rest, hold = _difference(group, whole, start.factor, end)
+    layout = _Layout(group, whole, start.factor.pose_values[0])
+    holding, turns = _unfaded(layout, start.factor)
+    if not (rest := _difference(_balanced(layout, holding, turns), holding, turns, end)):
+        return None
     ranges, rejected = without(said.cover.ranges, np.array([[0, last_seq]])), said.cover.rejected
     redundancy = max(said.claim.redundancy - part.redundancy, 0)
     misfit = said.claim.misfit * redundancy / max(said.claim.redundancy, 1)
     rest = replace(rest, misfit=misfit, redundancy=redundancy, trusted=said.claim.trusted)
-    cover, (checksum, first) = Cover(ranges, rejected[rejected > last_seq], piece.taken_s), pieces.checksum_of(old.first, old.body)
+    cover, (checksum, first) = (
+        Cover(ranges, rejected[rejected > last_seq], piece.taken_s),
+        pieces.checksum_of(old.first, old.body),
+    )
     singles, ties = pieces.singles_in(group, old.first, old.body), tuple(x for x in said.ties if x[0] > end)
-    unsure_after = said.unsure[0] - 1 if said.unsure else anchor if hold < _LEAST_HOLD else None
+    unsure_after = said.unsure[0] - 1 if said.unsure else anchor if turns.shape[1] < group.dof else None
     return pieces.draft(Piece(end + 1, old.last, cover, checksum, rest, singles, ties, first, unsure_after))
 
 
-def _difference(group: Group, whole: Factor, start: Factor, anchor: int) -> tuple[Expansion, float]:
-    """And the least hold that the first pose has on the middle one."""
-    dof, (layout, hold) = group.dof, _laid_out(group, whole, start)
-    axes = block_diag(_turns(layout), np.diag(1 / np.linalg.norm(whole.root, axis=0)))
+def _difference(layout: _Layout, start: Factor, turns: Floats, anchor: int) -> Expansion | None:
+    """None if F holds the first pose more firmly than A does, as it may if A is of another log."""
+    group, whole, dof = layout.group, layout.whole, turns.shape[1]
+    axes = block_diag(turns, np.diag(1 / np.linalg.norm(whole.root, axis=0)))
     full, part = (layout.taylor(factor, axes) for factor in (whole, start))
-    rest, units = _Taylor(*map(np.subtract, full, part)), np.eye(len(axes))[:, dof:]
+    rest, units = _Taylor(*map(np.subtract, full, part)), np.eye(axes.shape[1])[:, dof:]
+    if not (np.linalg.eigvalsh(rest.bend[:dof, :dof]) < _LEAST_HOLD).all():
+        return None
     weights = full.along(units).information
     information = rest.along(_following(rest.information, dof)).information
-    rest = rest.along(_following(rest.bend, dof))
+    cubic = rest.along(_following(rest.bend, dof, _CUBIC_ROUNDING)).cubic
+    rest = rest.along(_following(rest.bend, dof))._replace(cubic=cubic)
     base = np.linalg.cholesky(weights)
     shares, turn = np.linalg.eigh(np.linalg.solve(base, np.linalg.solve(base, information).T))
-    back = np.linalg.inv(axes[dof:, dof:])
+    back = np.linalg.inv(axes[group.dof :, dof:])
     rows = (base @ turn * np.maximum(shares, _FLOOR) ** 0.5).T @ back
     root = rounding.write_root(np.linalg.qr(rows)[1], pieces.ROOT_BITS)
     rest, (last, points) = rest.along(back @ np.linalg.inv(rounding.read_root(*root))), layout.shape
-    shape, tags = rounding.counted(np.append(rounding.flat_pose(group, last), points), _GRID), np.array(whole.landmarks, dtype=np.int64)
+    shape, tags = (
+        rounding.counted(np.append(rounding.flat_pose(group, last), points), _GRID),
+        np.array(whole.landmarks, dtype=np.int64),
+    )
     terms = -rest.slope, rest.bend - np.eye(len(shape)), rest.cubic
-    return Expansion(anchor, tags, _GRID, shape, root, *terms, 0.0, 0, False), hold
+    return Expansion(anchor, tags, _GRID, shape, root, *terms, 0.0, 0, False)
 
 
-def _following(bend: Floats, dof: int) -> Floats:
-    """The moves that keep F − A at its greatest. The first pose follows linearly, which is right to the third order."""
+def _following(bend: Floats, dof: int, noise: float = _ROUNDING) -> Floats:
+    """The moves that keep F − A at its greatest. They are linear, which is right to the third order."""
     holds, turn = np.linalg.eigh(-bend[:dof, :dof])
-    follows = turn / (np.maximum(holds, 0) + _ROUNDING) @ turn.T @ bend[:dof, dof:]
+    follows = turn / (np.maximum(holds, 0) + noise) @ turn.T @ bend[:dof, dof:]
     return np.vstack([follows, np.eye(len(bend) - dof)])
 
 
-def _turns(layout: _Layout) -> Floats:
-    """One sigma, by F, of each move of the middle pose that takes all of R along."""
+def _unfaded(layout: _Layout, start: Factor) -> tuple[Factor, Floats]:
+    """A, less the rows that hold the middle pose by tags alone; and the moves of it that the others feel.
+
+    Those take all of R along, by one of F's sigmas. In any other way R is left a hinge.
+    """
     root, dof = layout.whole.root, layout.group.dof
     small = np.eye(dof + len(root), dof) / np.linalg.norm(root)
-    return small[:dof] @ np.linalg.inv(np.linalg.qr(root @ layout.derivative(layout.whole, small, 1).T)[1])
+    axes = small @ np.linalg.inv(np.linalg.qr(root @ layout.derivative(layout.whole, small, 1).T)[1])
+    rows, holds, moves = np.linalg.svd(start.root[:dof] @ layout.derivative(start, axes, 1).T)
+    kept = block_diag(rows.T[is_felt := holds > _LEAST_HOLD], np.eye(len(start.root) - dof))
+    return replace(start, root=kept @ start.root, target=kept @ start.target), axes[:dof] @ moves[is_felt].T
 
 
-def _laid_out(group: Group, whole: Factor, start: Factor) -> tuple[_Layout, float]:
-    """With the middle pose where A pulls at the first pose as F does; and the least that this tells of it."""
-    dof, first = group.dof, _Layout(group, whole, start.pose_values[0])
-    sigmas = np.linalg.inv(start.root[:dof, :dof])
-    axes = np.vstack([_turns(first), np.zeros((len(whole.root), dof))])
-
-    def moved(u: Floats) -> _Layout:
-        return first._replace(middle=group.retract(first.middle, sigmas @ u))
-
-    def misfits(u: Floats) -> Floats:
-        pulls = [moved(u).taylor(factor, axes).slope for factor in (whole, start)]
-        return np.append(pulls[0] - pulls[1], _ROUNDING**0.5 * u)
-
-    best = least_squares(lambda u: misfits(u - 1), np.ones(dof), method="lm", diff_step=1e-2)
-    return moved(best.x - 1), float(np.linalg.svd(best.jac[:dof], compute_uv=False)[-1])
+def _balanced(layout: _Layout, start: Factor, turns: Floats) -> _Layout:
+    """With the middle pose where A pulls at the first pose as F does."""
+    group, count = layout.group, turns.shape[1]
+    axes = np.vstack([turns, np.zeros((len(layout.whole.root), count))])
+    for _ in range(_STEPS * bool(count)):
+        full, part = (layout.taylor(factor, axes).slope for factor in (layout.whole, start))
+        slopes = layout.derivative(start, axes, 1) @ start.root.T @ start.root[:, : group.dof]
+        sigmas = 1 / np.linalg.norm(layout.whole.root[:, : group.dof], axis=0)
+        step = sigmas * np.linalg.lstsq(slopes * sigmas, full - part)[0]
+        layout = layout._replace(middle=group.retract(layout.middle, step))
+    return layout
 
 
 def _derivative(values: Callable[[Floats], Floats], size: int, order: int) -> Floats:

@@ -1,6 +1,6 @@
 """A pin on summed path, given landmarks and perhaps the pin before it. It adds no information."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +30,13 @@ class Basis(NamedTuple):
     forces: int
 
 
+class Beyond(NamedTuple):
+    """What path after a conditional's window would do to its pin."""
+
+    fading: int = 0  # As in a `Statement`.
+    is_lost: bool = False  # Sums have such path, and the log doesn't.
+
+
 @dataclass(frozen=True, eq=False)
 class Conditional:
     """cost = ½ |root · d − target|², with d as in a `Factor` that is anchored at `pose`."""
@@ -48,6 +55,7 @@ class Conditional:
     up: Floats | None = None
     bias: Floats | None = None  # The part of the target that is due to its owner's calibration.
     variance: float = 1.0  # As in a `Calibration`.
+    beyond: Beyond = field(default_factory=Beyond)
 
 
 def draft(group: Group, conditional: Conditional) -> Draft:
@@ -61,6 +69,7 @@ def draft(group: Group, conditional: Conditional) -> Draft:
     target = c.target + np.ldexp(root.astype(np.float64), exponents[:, None]) @ offset
     ending = [c.outdated_by[0] - c.needs[-1], c.outdated_by[1] == ONWARDS] if c.outdated_by else []
     flaws = [] if c.bias is None else [*rounding.counted(c.bias, _BIAS_STEP), round(c.variance)]
+    ending += [2 * c.beyond.fading + c.beyond.is_lost] * any(c.beyond)
     body = bits.pack(
         [0 if c.before is None else c.pose - c.before, c.pose - basis.first, basis.last - c.pose, *ending],
         [basis.path, basis.forces],
@@ -97,10 +106,19 @@ def outdated_by(body: bytes) -> tuple[int, int] | None:
 
 def _outdated_by(columns: list[Ints]) -> tuple[int, int] | None:
     head, _, needs = columns[:3]
-    if len(head) == 3:
+    if len(head) < 5:
         return None
     first = int(head[3] + needs.sum())
     return first, ONWARDS if head[4] else first
+
+
+def beyond(body: bytes) -> Beyond:
+    """Of the newest."""
+    return _beyond(bits.unpack(body)[0])
+
+
+def _beyond(head: Ints) -> Beyond:
+    return Beyond() if len(head) % 2 else Beyond(int(head[-1]) // 2, bool(head[-1] % 2))
 
 
 def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
@@ -124,9 +142,9 @@ def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Stateme
         noise = None if factor.bias is None else Calibration(np.empty(0), 1.0, columns[at + _COLUMNS - 1][-1])
         claim = Claim(name, Kind.CONDITIONAL, factor, calibration=noise)
         needed = np.column_stack([0 * needs + owner, needs])
-        said.append(
-            Statement(claim, Cover(), needed, (), (pose - back, pose + ahead), _outdated_by(columns[at:]))
-        )
+        window, (fading, is_lost) = (pose - back, pose + ahead), _beyond(columns[at])
+        unsure = (pose, pose) if is_lost else None
+        said.append(Statement(claim, Cover(), needed, (), window, _outdated_by(columns[at:]), unsure, fading))
     return said
 
 
