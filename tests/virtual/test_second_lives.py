@@ -51,3 +51,7 @@ def test_with_no_copy_of_any_term_a_short_log_still_gives_honest_poses_and_settl
     monkeypatch.setattr(keeping.KeptTerms, "between", lambda *_: ())
     monkeypatch.setattr(keeping.KeptTerms, "_adopt_orphans", lambda *_: None)
     require_no_violation(CASES[50121])
+
+
+def test_a_tag_that_hangs_from_one_far_sighting_feels_the_closures_beside_it():
+    require_no_violation(CASES[9201537])

@@ -29,6 +29,9 @@ class SummedPath:
     def ways_on(self, window):
         return np.setdiff1d(window.poses[[0, -1]], self.chain.poses[[0, -1]])
 
+    def levers(self, window):
+        return {}
+
     def number_of(self, pose):
         return pose
 

@@ -27,6 +27,8 @@ class PathReader(Protocol):
 
     def ways_on(self, window: Window) -> Ints: ...
 
+    def levers(self, window: Window) -> dict[int, float]: ...
+
 
 class Waiting(Generic[T]):
     def __init__(self, path: PathReader, surroundings: Surroundings | None) -> None:

@@ -12,6 +12,9 @@ other robot's pose never learns of it.
 
 At the newest pose of a robot that has stopped, path that is still to come may move the pose, which adds to s
 and S. Its y is weighed only where the map ends. The joint to that path passes on how the force changes.
+
+A tag that hangs from one far sighting has the whole force at stake: a belief may have the term before the
+conditional that passes it on to that sighting's pose.
 """
 
 from enum import IntEnum
@@ -21,6 +24,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.atlas import Atlas
+from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # By dimension. On new ground the usual stake is 0.008 in the plane, and few but a blind end's are over.
@@ -28,6 +32,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 _MOST_STAKE = {2: 0.07, 3: 0.01}
 # The turn that counts as y = 1. A hundred metres of raw path may hang from nothing else. A prior has rivals.
 _TURN_RAD, _PRIOR_TURN_RAD = 0.00007, 0.001
+_SWING_M = 0.0025  # How far a sigma of force may swing a tag that hangs from one sighting.
 _DRAGGED, _LARGEST_CROWD = 0.07, 8  # c, for each closure with the same robot. A larger crowd shares its load.
 
 
@@ -43,7 +48,7 @@ class Stakes(NamedTuple):
     """Of some closures with poses in one window."""
 
     window: Window
-    ways_on: Ints  # Those of its ends at which the path goes on.
+    path: PathReader
     atlas: Atlas
     places: Ints
     peers: Ints
@@ -53,7 +58,7 @@ class Stakes(NamedTuple):
 
     def are_too_high(self, free: Window) -> Bools:
         """`free` is the window with no pins."""
-        ends = dict.fromkeys(self.ways_on.tolist(), _TURN_RAD)
+        ends = dict.fromkeys(self.path.ways_on(self.window).tolist(), _TURN_RAD)
         dragged, turns = self._at_ends(free, ends | dict.fromkeys(self.window.pins.tolist(), _PRIOR_TURN_RAD))
         bends = self._bends(free)
         if (tip := int(free.poses[-1])) not in ends:
@@ -69,7 +74,11 @@ class Stakes(NamedTuple):
         limit = _MOST_STAKE[free.group.dim]
         shared = np.minimum(bent + _from_neighbours(self.whitening @ bends), _LARGEST_CROWD * bent)
         taken = np.sqrt(shared) + own + turns
-        return taken * np.sqrt(bent) + own * np.sqrt(limit) + _DRAGGED * drags > limit
+        levers = {
+            pose: _SWING_M / far_m for pose, far_m in self.path.levers(self.window).items() if far_m > 0
+        }
+        swings = self._at_ends(free, levers)[1] > 1
+        return swings | (taken * np.sqrt(bent) + own * np.sqrt(limit) + _DRAGGED * drags > limit)
 
     def _bends(self, free: Window) -> Floats:
         """Roots of the poses' covariance from the shape of the landmarks."""

@@ -90,6 +90,6 @@ class EarlierRecords:
         held = without(piece.ranges, np.array([[last_seq + 1, 2**63 - 2]]))
         if len(without(held, ranges_of(chain.seqs))):
             return False
-        seqs = chain.keeping(chain.seen_from > 0).seqs
+        seqs = store.tilted(chain.keeping(chain.seen_from > 0), first=1).seqs
         checked = joined(held, ranges_of(seqs[seqs < piece.ranges[0, 0]])) if is_remainder else held
         return bool(piece.ranges[-1, 1] > last_seq) or checksum(chain, checked) == stated

@@ -13,18 +13,18 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy.linalg import block_diag
-from scipy.optimize import least_squares
 
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.contract import Cover, Draft
 from driftmap.engines.clustered.path.expansion import expanded_at
-from driftmap.engines.clustered.path.issued import RawPiece, among
+from driftmap.engines.clustered.path.issued import RawPiece
 from driftmap.engines.clustered.wire import pieces, rounding
 from driftmap.engines.clustered.wire.pieces import Expansion, Piece
 from driftmap.gaussian.factor import Factor, Kind
+from driftmap.gaussian.message import with_up
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
-from driftmap.model.ranges import within, without
+from driftmap.model.ranges import ranges_of, within, without
 
 _GRID = -24
 _NUDGE = 0.5  # In the piece's sigmas, for central differences of coordinates.
@@ -54,23 +54,23 @@ class _Layout(NamedTuple):
 
     @property
     def shape(self) -> tuple[Floats, Floats]:
-        """Of R."""
+        """R's last pose, and its tags followed by up."""
         group, whole = self.group, self.whole
-        return group.between(self.middle, whole.pose_values[0]), group.to_local(
-            self.middle, whole.landmark_values
-        )
+        up = None if whole.up is None else whole.up @ group.rotation(self.middle)
+        points = group.to_local(self.middle, whole.landmark_values)
+        return group.between(self.middle, whole.pose_values[0]), with_up(points, up)
 
     def coordinates(self, factor: Factor, moves: Floats) -> Floats:
         """F's or A's, for rows that move the middle pose and all of R with it, and then R's coordinates."""
-        group, dof, (last, points) = self.group, self.group.dof, self.shape
+        group, dof, (last, shape) = self.group, self.group.dof, self.shape
         pose = middle = group.retract(self.middle, moves[:, :dof])
         if factor is self.whole:
             pose = group.compose(middle, group.retract(last, moves[:, dof : 2 * dof]))
-        points = group.from_local(
-            middle[:, None], points + moves[:, 2 * dof :].reshape(len(moves), *points.shape)
-        )
-        gaps = points[:, np.isin(self.whole.landmarks, factor.landmarks)] - factor.landmark_values
-        return np.hstack([group.difference(factor.pose_values[0], pose), gaps.reshape(len(moves), -1)])
+        turned = (shape + moves[:, 2 * dof :].reshape(len(moves), *shape.shape)) @ group.rotation(middle).mT
+        points = turned[:, np.flatnonzero(np.isin(self.whole.landmarks, factor.landmarks))]
+        gaps = (points + middle[:, None, : group.dim] - factor.landmark_values).reshape(len(moves), -1)
+        up = [] if factor.up is None else [turned[:, -1] - factor.up]
+        return np.hstack([group.difference(factor.pose_values[0], pose), gaps, *up])
 
     def derivative(self, factor: Factor, axes: Floats, order: int) -> Floats:
         return _derivative(lambda u: self.coordinates(factor, u @ axes.T), axes.shape[1], order)
@@ -98,10 +98,12 @@ def remainder(piece: RawPiece, logged: Chain, last_seq: int) -> Draft | None:
     whole = said.claim.factor if said.claim and said.claim.kind is Kind.PIECE else None
     if not (said.claim and whole and whole.poses and whole.anchor[1] == anchor < end < old.last):
         return None
-    seen = logged.sightings.seqs
-    logged = logged.keeping(within(said.cover.ranges, seen) & ~among(said.cover.rejected, seen))
+    used = without(said.cover.ranges, ranges_of(said.cover.rejected))
+    logged = logged.keeping(within(used, logged.sightings.seqs)).tilted(
+        logged.tilts[within(used, logged.tilts.seqs)]
+    )
     points = whole.landmark_values[np.isin(whole.landmarks, logged.landmarks)]
-    if len(points) < len(logged.landmarks) or not (part := expanded_at(logged, points)):
+    if not (part := expanded_at(logged, with_up(points, whole.up if len(logged.tilts) else None))):
         return None
     draft = pieces.draft(Piece(old.first, end, Cover(taken_s=0.0), 0, part))
     start = pieces.statements(group, 0, draft.first, draft.last, draft.body)[0].claim
@@ -146,7 +148,7 @@ def _difference(layout: _Layout, start: Factor, turns: Floats, anchor: int) -> E
         np.array(whole.landmarks, dtype=np.int64),
     )
     terms = -rest.slope, rest.bend - np.eye(len(shape)), rest.cubic
-    return Expansion(anchor, tags, _GRID, shape, root, *terms, 0.0, 0, False)
+    return Expansion(anchor, tags, _GRID, shape, root, *terms, 0.0, 0, False, whole.up is not None)
 
 
 def _following(bend: Floats, dof: int, noise: float = _ROUNDING) -> Floats:
