@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.virtual.excuses import ForgivingAuditor
+from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import closure, located
+from tests.engines.clustered.fleet.test_tilts import tilted, with_prior
 
 
 def cut_short(table, robot, pose):
@@ -75,6 +77,17 @@ def test_a_sharp_one_at_the_end_stalls_every_robot_and_is_listed_until_the_log_i
     table = closed(short, 160, sigma=SHARP)
     seq = len(table.logs[0]) - 1
     assert [(x.state, x.left_out) for x in map(table.status, table.up)] == [("stalled", [(0, seq, seq)])] * 2
+    table.give(1, [])
+    table.run_for(10.0)
+    table.rest().assert_exact()
+
+
+@pytest.mark.parametrize("end", [12, 35])
+def test_a_raw_piece_with_tilts_is_cut_too(monkeypatch, end):
+    monkeypatch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: True)
+    table = Table({robot: with_prior(tilted(drive(3, 100, robot), every=5, seed=robot)) for robot in (0, 1)})
+    noise = {"value": [0, 0, 0, 0, 0, 0, 1], "sigma": [0.005] * 3 + [0.001] * 3}
+    assert_exact(closed(cut_short(table.rest(), 1, end), end - 1, **noise).rest())
     table.give(1, [])
     table.run_for(10.0)
     table.rest().assert_exact()
