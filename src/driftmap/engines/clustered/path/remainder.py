@@ -39,10 +39,17 @@ class _Taylor(NamedTuple):
     bend: Floats
     cubic: Floats
     information: Floats  # The part of the bend that covariances go by.
+    biases: Floats  # The η of each error of calibration.
 
     def along(self, axes: Floats) -> "_Taylor":
         cubic = np.tensordot(axes.T, axes.T @ self.cubic @ axes, 1)
-        return _Taylor(self.slope @ axes, axes.T @ self.bend @ axes, cubic, axes.T @ self.information @ axes)
+        return _Taylor(
+            self.slope @ axes,
+            axes.T @ self.bend @ axes,
+            cubic,
+            axes.T @ self.information @ axes,
+            axes.T @ self.biases,
+        )
 
 
 class _Layout(NamedTuple):
@@ -83,10 +90,9 @@ class _Layout(NamedTuple):
         information = factor.root.T @ factor.root
         gradient = (information + factor.curve + factor.cubic @ d / 2) @ d - factor.target @ factor.root
         hessian = information + factor.curve + factor.cubic @ d
-        plain, mixed = (
-            _Taylor(gradient, hessian, factor.cubic, information).along(slopes.T),
-            bends @ hessian @ slopes.T,
-        )
+        biases = information[:, :0] if factor.offsets is None else information @ factor.offsets
+        plain = _Taylor(gradient, hessian, factor.cubic, information, biases).along(slopes.T)
+        mixed = bends @ hessian @ slopes.T
         cubic = plain.cubic + sum(mixed.transpose(order) for order in permutations(range(3))) / 2
         return plain._replace(bend=plain.bend + bends @ gradient, cubic=cubic)
 
@@ -105,7 +111,9 @@ def remainder(piece: RawPiece, logged: Chain, last_seq: int) -> Draft | None:
     points = whole.landmark_values[np.isin(whole.landmarks, logged.landmarks)]
     if not (part := expanded_at(logged, with_up(points, whole.up if len(logged.tilts) else None))):
         return None
-    draft = pieces.draft(Piece(old.first, end, Cover(taken_s=0.0), 0, part))
+    draft = pieces.draft(
+        Piece(old.first, end, Cover(taken_s=0.0), 0, part, calibration=said.claim.calibration)
+    )
     start = pieces.statements(group, 0, draft.first, draft.last, draft.body)[0].claim
     assert start and start.factor
     layout = _Layout(group, whole, start.factor.pose_values[0])
@@ -122,7 +130,20 @@ def remainder(piece: RawPiece, logged: Chain, last_seq: int) -> Draft | None:
     )
     singles, ties = pieces.singles_in(group, old.first, old.body), tuple(x for x in said.ties if x[0] > end)
     unsure_after = said.unsure[0] - 1 if said.unsure else anchor if turns.shape[1] < group.dof else None
-    return pieces.draft(Piece(end + 1, old.last, cover, checksum, rest, singles, ties, first, unsure_after))
+    return pieces.draft(
+        Piece(
+            end + 1,
+            old.last,
+            cover,
+            checksum,
+            rest,
+            singles,
+            ties,
+            first,
+            said.claim.calibration,
+            unsure_after,
+        )
+    )
 
 
 def _difference(layout: _Layout, start: Factor, turns: Floats, anchor: int) -> Expansion | None:
@@ -148,7 +169,9 @@ def _difference(layout: _Layout, start: Factor, turns: Floats, anchor: int) -> E
         np.array(whole.landmarks, dtype=np.int64),
     )
     terms = -rest.slope, rest.bend - np.eye(len(shape)), rest.cubic
-    return Expansion(anchor, tags, _GRID, shape, root, *terms, 0.0, 0, False, whole.up is not None)
+    return Expansion(
+        anchor, tags, _GRID, shape, root, *terms, 0.0, 0, False, whole.up is not None, slopes=rest.biases
+    )
 
 
 def _following(bend: Floats, dof: int, noise: float = _ROUNDING) -> Floats:

@@ -99,7 +99,9 @@ def checksum_of(first: int, body: bytes) -> tuple[int, int]:
 
 def singles_in(group: Group, first: int, body: bytes) -> list[Single]:
     _, head, _, _, *columns = bits.unpack(body)
-    return singles.read(group, columns[(head[2] & 2) + _FACTOR_COLUMNS * (head[2] & 1) :], int(head[1]), first)
+    return singles.read(
+        group, columns[(head[2] & 2) + _FACTOR_COLUMNS * (head[2] & 1) :], int(head[1]), first
+    )
 
 
 def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> list[Statement]:
