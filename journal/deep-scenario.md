@@ -22,5 +22,8 @@ What the generator gives, over seeds 0 to 11:
 
 It is still kinder than a mine in three ways. Vehicles reach their speed at once, they pass through each other, and all know where they start.
 
+**A first figure,** at dca8198: 6 vehicles for 150 s on three cores, with seed 71, kept all five promises and settled in 18 s. A vehicle took 277 ms of CPU a second and 121 MB, where
+`underfold`'s take 50 ms and 73 MB. The median sigma was 1.32 times the batch's, and the paths were 3.1 m from the truth.
+
 **A mistake.** Tilts were switched on as soon as the generator made them, on the strength of the generator's tests. Robots still refused them, so the scenario fed nothing until a screenshot showed an empty map.
 A test now runs it with real processes.

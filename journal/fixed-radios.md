@@ -36,7 +36,7 @@ The first five rows are `underfold` with 12 vehicles, a range of 100 m and 120 s
 | the same, with relays made to solve | 54.7 | 10.3 | 2.43 | 100% | 8, 15 s | 5.2 s |
 
 Not solving saves 43% of a relay's CPU in 3D, and little on a small flat map. The rest is the exchange, and taking in records. With real processes a relay took 28 MB beside a vehicle's 36, after 30 s of `deep`.
-It still holds all the evidence, so it grows as that does.
+It still holds all the evidence, so it grows as that does. Once asked it needs a vehicle's memory: after 150 s, the audit's questions took both to 121 MB.
 
 **The backbone is a tree of least cable.** Wiring every pair settled no sooner, gives each pair a whole cable's rate, and in `deep` would give each radio 49 wired neighbours, where the exchange
 keeps at most 48 sessions. The tree's weakness is a daisy chain's: a station that is down cuts it.
