@@ -47,8 +47,9 @@ def loads_of(problem: Problem, state: Floats) -> Loads:
         (residual, for_a, for_b), slopes = factors.linearised(group, state), factors.root @ offsets
         information += (flat := slopes.reshape(-1, count)).T @ flat
         scores -= residual.ravel() @ flat
+        # Its sightings may widen as its steps do, as under `noise_scale`: no sum can tell the two apart.
         noise = random.standard_normal((*residual.shape, forces.shape[2] - count))
-        errors = np.concatenate([slopes, noise * (excess * (factors.kind is Kind.ODOMETRY)) ** 0.5], axis=2)
+        errors = np.concatenate([slopes, noise * excess**0.5], axis=2)
         np.add.at(forces, factors.a, for_a.mT @ errors)
         np.add.at(forces[:, : for_b.shape[2]], factors.b, for_b.mT @ errors)
     return Loads(forces.reshape(-1, forces.shape[2]), information, scores)
@@ -146,9 +147,9 @@ def _excess(problem: Problem, state: Floats) -> float:
         squares = 2 * here.cost - float(np.vdot(here.gradient, triangle.solve(here.gradient)))
         scale, volume = max(squares / redundancy, 1.0), np.log(triangle.pivots).sum()
         costs.append(squares / scale + redundancy * np.log(scale) + volume + steps * np.log(variance))
-        if costs[-1] > min(costs):
+        if costs[-1] > min(costs) + _PRICE:
             break
-    return float(_VARIANCES[np.argmin(costs)] - 1) if costs[0] - min(costs) > 2 * _PRICE else 0.0
+    return float(_VARIANCES[np.argmin(costs)] - 1) if costs[0] - min(costs) > _PRICE else 0.0
 
 
 def _loosened(factors: Sequence[Factors], variance: float) -> list[Factors]:

@@ -179,7 +179,6 @@ def test_wheels_that_spin_for_fifteen_centimetres_leave_the_poses_covered():
     assert ride.misses(ride.table().rest()) < 6
 
 
-@pytest.mark.xfail(strict=True, reason="nothing estimates odometry's own noise where tags are in view")
 def test_odometry_that_understates_its_noise_among_tags_leaves_the_poses_covered():
     ride = Ride("park", understated=10, seed=1)
     assert ride.misses(ride.table().rest()) < 6

@@ -31,12 +31,13 @@ from driftmap.model.arrays import Floats, Ints
 
 _SPAN_BLOCKS, _SPANS = 2, 8  # One fit has 400 steps, and an estimate pools 160 s at 20 poses a second.
 _REACH = 48  # Spans, within which it looks for those that have tags.
-_FEWEST_STEPS, _MOST_LANDMARKS = 16, 24  # Of one fit.
+_FEWEST_STEPS, _MOST_LANDMARKS = 16, 48  # Of one fit.
 # Before any evidence: the odds of any error, and of each one besides. Gravity steadies most roll and pitch.
 _ANY_ODDS, _USUAL_ODDS, _TILT_ODDS, _LAG_ODDS = 0.1, 0.5, 0.01, 1e-4
 _NOTE = b"calibration"
 _VARIANCES = 3.0 ** np.arange(8)  # Of the steps, over the stated: those that are tried.
-_PRICE = gate(1)  # Of any but the first, in χ².
+_PRICE = gate(1, 1e-3)  # Of any but the first, in χ².
+_FAULT = gate(1, screening.FALSE_ALARM) / 2  # A gain that a fault may make, at which screening cuts the path.
 _Noted = list[tuple[int, tuple[int, int, int], list[tuple[list[list[float]], list[float]]]]]
 
 
@@ -156,11 +157,10 @@ def _shown_by(chain: Chain) -> _Shown | None:
     moments, gains = _weighed(fit := settled.fit)
     if not np.isfinite(moments).all():
         return None
-    if gains.max() > _PRICE / 2:  # Noise is everywhere, and a fault in one place.
-        halves = [_weighed(fit.restricted(half)).gains for half in _halves(chain)]
-        if (gains := np.minimum(gains, 2 * np.minimum(*halves))).max() > _PRICE:
-            return _Shown(moments, gains)
-    if not screening.is_quiet(fit):
+    if gains.max() > _FAULT:  # Noise is everywhere, and a fault in one place.
+        least = min(_weighed(fit.restricted(half)).gains.max() for half in _halves(chain))
+        return _Shown(moments, gains) if least > gains.max() / 32 else None
+    if gains.max() < _PRICE / 2 and not screening.is_quiet(fit):
         errors, misfit, _ = _best(chain.group, Sensitivity(fit).moments(fit.eliminated(pinned=True)))
         scale = max(misfit / count, 1.0)
         mended = _loosened(Sensitivity(fit).corrected(errors), scale, scale)
@@ -170,7 +170,7 @@ def _shown_by(chain: Chain) -> _Shown | None:
 
 
 def _weighed(fit: Fit) -> _Shown:
-    """Tries ever larger variances, until the marginal likelihood falls."""
+    """Tries ever larger variances, until the marginal likelihood clearly falls."""
     chain, costs, found = fit.chain, list[float](), []
     dof, count = chain.group.dof, max(chain.redundancy, 1)
     for variance in _VARIANCES.tolist():
@@ -178,11 +178,13 @@ def _weighed(fit: Fit) -> _Shown:
         elimination = loose.eliminated(pinned=True)
         _, misfit, volume = _best(chain.group, moments := Sensitivity(loose).moments(elimination))
         pivots = np.append(np.einsum("nii->ni", elimination.tops[..., :dof]), elimination.triangle.diagonal())
+        if moments[-1, -1] < misfit + (volume := volume - 2 * np.log(_ANY_ODDS)):
+            misfit, volume = moments[-1, -1], 0.0
         volume += 2 * np.log(np.abs(pivots[:-1])).sum() + len(chain.steps) * dof * np.log(variance)
         scale = max(misfit / count, 1.0)  # What all measurements share is the belief's `noise_scale`.
         costs.append(misfit / scale + count * np.log(scale) + volume)
         found.append(moments / scale)
-        if not costs[-1] <= min(costs):
+        if not costs[-1] <= min(costs) + 2:
             break
     beyond = costs[-1] + (costs[-1] - costs[-2]) * np.arange(1, len(_VARIANCES) - len(costs) + 1)
     return _Shown(found[int(np.argmin(costs))], costs[0] - np.append(costs, beyond))
