@@ -1,6 +1,9 @@
 """Coverage with sensors that are not calibrated, and what it costs, in virtual time.
 
-python -m benchmarks.calibration --seeds 20
+    python benchmarks/calibration.py [--seeds N] [--dimensions 2 3] [--spacings 8 25] [--sensors drawn ...]
+
+A row pools the tags and poses of every robot's final answer. `drawn` gives each robot its own errors, with
+sigmas of 1% and 0.1°/s, and `fleet` gives them all those errors.
 """
 
 import argparse
@@ -65,8 +68,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, default=20)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
-    parser.add_argument("--robots", type=int, default=8)
-    parser.add_argument("--duration", type=float, default=120.0)
+    parser.add_argument("--robots", type=int, default=3)
+    parser.add_argument("--duration", type=float, default=90.0)
     parser.add_argument("--dimensions", type=int, nargs="+", default=[2, 3])
     parser.add_argument("--spacings", type=float, nargs="+", default=[8, 25])
     parser.add_argument("--sensors", choices=SENSORS, nargs="+", default=list(SENSORS))

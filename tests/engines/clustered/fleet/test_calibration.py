@@ -2,10 +2,15 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from driftmap.audit.auditor import Auditor, Limits
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire.topics import subject_of
 from driftmap.formats import open_source
+from driftmap.model.measurements import Odometry, Sighting
 from driftmap.virtual.fleet import VirtualFleet
+from tests.engines.clustered.fleet.table import Table, renumbered
 
 DRAWN = {"noise.odometry_scale_spread": 0.01, "noise.heading_bias_spread": 0.00175}
 SHARED = {"noise.odometry_scale": 1.015, "noise.heading_bias": 0.003}
@@ -43,6 +48,43 @@ def test_surveys_are_kept_against_biased_sums_and_the_means_stay_the_batchs():
     fleet = at_rest({"duration_s": 120, "noise.heading_bias": 0.0035, "rates.closures_per_min": 0}, 5, 4)
     assert not len(fleet.snapshot(0).evidence.rejected)
     assert all(each.near and each.inside > 0.9 * each.scored for each in findings_of(fleet))
+
+
+def test_path_is_summed_though_every_step_is_a_twenty_fifth_too_long():
+    settings = {"duration_s": 40, "noise.odometry_scale": 1.04}
+    source = open_source("demo", robots=1, seed=5, overrides=settings)
+    table = Table({0: list(source.measurements(0))}).rest()
+    assert Subject.PIECE not in {subject_of(record.topic) for record in table.records}
+    finding = Auditor(source.measurements, source.truth()).examine(table.snapshot(0))
+    assert finding.near and finding.mahalanobis.max() < 5**2
+
+
+def seen_late(log):
+    held = []
+    for m in log:
+        if isinstance(m, Sighting):
+            held.append(m)
+            continue
+        yield m
+        if isinstance(m, Odometry):
+            yield from (replace(each, pose=m.to, t=m.t) for each in held)
+            held = []
+
+
+def sigmas_off_with_a_late_camera(settings):
+    source = open_source("demo", robots=3, seed=3, overrides={"mine.length_m": 150} | settings)
+    logs = {r: renumbered(list((list if r else seen_late)(source.measurements(r)))) for r in source.robots}
+    table = Table(logs).rest()
+    return Auditor(table.source.measurements, source.truth()).examine(table.snapshot(0)).mahalanobis ** 0.5
+
+
+def test_a_late_camera_is_covered_once_its_vehicle_has_changed_speed():
+    assert sigmas_off_with_a_late_camera({"duration_s": 100, "rates.loading_s": 10})[-50:].max() < 4.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its closures and its prior show the lag")
+def test_so_is_one_at_a_steady_speed():
+    assert sigmas_off_with_a_late_camera({"duration_s": 30}).max() < 6
 
 
 def test_sound_sensors_widen_nothing():

@@ -48,7 +48,6 @@ class Findings:
     restless: Ints = field(
         default_factory=NONE.copy
     )  # The seqs of a track that no one or two places explain.
-    is_biased: bool = False  # Nothing more is false, but every step is too long or too short.
 
 
 def repeats(chain: Chain) -> Bools:
@@ -168,7 +167,7 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
     while True:
         fit, misfit, _ = _fitted(chain)
         if is_quiet(fit):
-            return Findings(false, is_biased=is_rescaled)
+            return Findings(false)
         misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf) * open_sightings
         worst = misfits == misfits.max(initial=0.0)
         lots = [worst & open_sightings, *filter(np.any, [_strays(chain) & open_sightings])]
@@ -188,7 +187,7 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
         if not misfit - min(rest, step, tag) > most:
             if not misfit - rest > gate(chain.group.dim, _LONE_ALARM) * scale:
-                return Findings(false, is_biased=is_rescaled)
+                return Findings(false)
             step = tag = np.inf
         is_step = step < tag - margin or (step < tag + margin and len(steps) <= _FEW_RIVALS)
         if rest <= tag + margin and (rest < step - margin or (rest < step + margin and not is_step)):
