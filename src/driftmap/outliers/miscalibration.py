@@ -208,7 +208,7 @@ def _stated(problem: Problem, d: Floats) -> _Stated:
                 given[n] = factor.offsets
             if factor.bias is not None:
                 bias[starts[n] : starts[n + 1]] = factor.bias
-            elif calibration.yaw_sigma <= best.get(owner, calibration).yaw_sigma:
+            if len(calibration.errors) and calibration.yaw_sigma <= best.get(owner, calibration).yaw_sigma:
                 best[owner] = calibration  # An owner knew less when it issued its first pieces.
     offsets[runs(starts, ints(given))] = np.concatenate([offsets[:0], *given.values()])
     robots, errors = ints(sorted(best)), np.array([*(best[x].errors for x in sorted(best)), 0 * likely])
