@@ -23,7 +23,7 @@ from driftmap.engines.clustered.closures.messages import MOST_RESHAPING_M
 from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.contract import Believed
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.model.beliefs import Joint, UnanswerableError
+from driftmap.model.beliefs import MINE_FRAME, Joint, UnanswerableError
 
 # In the tolerances of a restatement: a quarter of what is promised, since every robot must then solve again.
 _FELT = 5.0
@@ -129,4 +129,6 @@ def _moves(free: Window, pins: Ints, locate: Locate) -> Floats | None:
     if np.abs(reshaping).max() > MOST_RESHAPING_M:
         return None
     moves = group.difference(free.means[places], group.compose(into, believed.pose_means))
+    if free.up is not None and believed.frame == MINE_FRAME:
+        moves -= free.up_gains[places] @ (group.rotation(into)[:, 2] - free.up)
     return moves - free.gains[places] @ reshaping.ravel()
