@@ -2,13 +2,18 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from driftmap.audit import batch
+from driftmap.audit import batch, promises
 from driftmap.audit.auditor import Auditor
+from driftmap.audit.solving.normal import Normal
 from driftmap.formats import open_source
+from driftmap.model.measurements import Odometry, Tilt
 from tests.audit.oracle import Oracle
 from tests.audit.test_streamed import DIRECT, ITERATED, assert_exact
-from tests.audit.worlds import World, gallery
+from tests.audit.worlds import World, gallery, perfect_answers
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.owner import with_prior
 
 
 def steep(world):
@@ -73,7 +78,7 @@ def test_a_scenarios_tilts_fit_its_truth_and_change_no_other_measurement():
     shift = open_source(
         "levels", robots=4, overrides=settings | {"rates.tilts_per_s": 2, "rates.inclinometers": 0.75}
     )
-    tilts = [[m for m in shift.measurements(robot) if type(m).__name__ == "Tilt"] for robot in shift.robots]
+    tilts = [[m for m in shift.measurements(robot) if isinstance(m, Tilt)] for robot in shift.robots]
     assert sorted(map(len, tilts)) == [0, 81, 81, 81]
     for robot in shift.robots:
         others = [m.value for m in shift.measurements(robot) if m not in tilts[robot]]
@@ -84,3 +89,18 @@ def test_a_scenarios_tilts_fit_its_truth_and_change_no_other_measurement():
     )
     assert 2 * (sound.cost - without.cost) == pytest.approx(sound.redundancy - without.redundancy, rel=0.25)
     assert whole.cost > sound.cost + 1000
+
+
+def test_poses_that_may_face_any_way_end_the_solve_early_and_the_verdict_says_so(monkeypatch):
+    wheels, rng = [0.002, 0.002, 100.0, 100.0, 100.0, 0.0005], np.random.default_rng(0)
+    log = [m for m in drive(3, 200, step_m=0.2) if isinstance(m, Odometry) or rng.random() < 0.5]
+    log = with_prior(
+        3,
+        [replace(m, seq=n, sigma=wheels if isinstance(m, Odometry) else m.sigma) for n, m in enumerate(log)],
+    )
+    calls, linearised = [], Normal.at
+    monkeypatch.setattr(Normal, "at", lambda *args: calls.append(1) or linearised(*args))
+    [answer] = perfect_answers(lambda _: log, batch.everything(lambda _: log, [0]), [0])
+    assert len(calls) < 100
+    verdict = promises.error_bars([Auditor(lambda _: log).examine(answer)])
+    assert verdict.held is None and "face any way" in verdict.detail

@@ -8,7 +8,7 @@ import numpy as np
 
 from driftmap.audit.solving.normal import Factoriser, Linearised, Normal, Triangle, columns_of
 from driftmap.audit.solving.problem import Problem
-from driftmap.audit.tables import TO_LANDMARKS
+from driftmap.audit.tables import TO_LANDMARKS, Kind
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -17,6 +17,7 @@ _MAX_STEPS = 200
 _MAX_HALVINGS = 20
 _CRAWL = 1e-4  # Steps that gain more than this share of the cost are too long to learn curvature from.
 _SECANTS = 12
+_WILD_STEPS = 3  # That would turn a pose right round. After so many it asks whether anything holds that pose.
 _ROUNDING = 1e-11  # A cost that rises by this share has not risen.
 _SAME_COST = 1e-9  # Many such rises add up to less than this.
 
@@ -27,6 +28,7 @@ class Minimum:
     cost: float
     triangle: Triangle  # Of JᵀJ, one step before `state`.
     last_step_m: float
+    is_adrift: bool = False  # Some pose may face any way, so there is no one minimum to be found.
 
 
 def moved(group: Group, state: Floats, step: Floats, landmarks: Ints, carriers: Ints) -> Floats:
@@ -60,7 +62,7 @@ class Descent:
     def run(self, problem: Problem, state: Floats, within_m: float, steps: int = _MAX_STEPS) -> Minimum:
         """Steps until one is shorter than `within_m` (or that many radians), or no step helps."""
         here, secants = self._normal.at(problem, state), deque[tuple[Floats, Floats]](maxlen=_SECANTS)
-        calmest = np.inf, state, here.cost
+        calmest, wild = (np.inf, state, here.cost), 0
         for _ in range(steps):
             triangle = self._factorise(here.upper)
             step = _direction(triangle, here.gradient, secants)
@@ -68,6 +70,9 @@ class Descent:
             if length < within_m:
                 state = moved(problem.group, state, step, self._landmarks, self._carriers)
                 return Minimum(state, here.cost + float(np.vdot(step, here.gradient)) / 2, triangle, length)
+            is_wild = _are_wild(problem, step)
+            if is_wild.any() and not (wild := wild + 1) % _WILD_STEPS and _are_unheld(triangle, is_wild):
+                return Minimum(state, here.cost, triangle, length, is_adrift=True)
             if length < calmest[0]:
                 calmest = length, state, here.cost
             found = self._search(problem, state, here, step)
@@ -98,6 +103,21 @@ class Descent:
                 return trial, there, step
             step = step / 2
         return None
+
+
+def _are_wild(problem: Problem, step: Floats) -> Bools:
+    """The poses that it turns by a whole turn more than a neighbour. A whole frame may be loose by right."""
+    turns, is_wild = np.linalg.norm(step[:, problem.group.dim :], axis=1), np.zeros(len(step), dtype=bool)
+    for f in (f for f in problem.factors if f.kind is Kind.ODOMETRY):
+        for one, other in (f.a, f.b), (f.b, f.a):
+            is_wild[one[turns[one] > turns[other] + 2 * np.pi]] = True
+    return is_wild
+
+
+def _are_unheld(triangle: Triangle, poses: Bools) -> bool:
+    """Whether any has a sigma of over a whole turn."""
+    variances = np.einsum("nii->ni", triangle.marginals[poses])
+    return bool(variances[:, variances.shape[1] // 3 + 1 :].max() > (2 * np.pi) ** 2)
 
 
 def _direction(triangle: Triangle, gradient: Floats, secants: Sequence[tuple[Floats, Floats]]) -> Floats:
