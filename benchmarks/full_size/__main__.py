@@ -5,6 +5,8 @@
     python -m benchmarks.full_size table runs/*
     python -m benchmarks.full_size course runs/halves --step 60
     python -m benchmarks.full_size growth runs/8-hours
+    python -m benchmarks.full_size run by-the-hour --seed 1 --out runs/hours  # It ends as the next does.
+    python -m benchmarks.full_size hours runs/hours
 
 `run` passes options that it doesn't know, such as --hosts and --speed, on to `driftmap run`. On many
 machines, give each the same command; then put their report.json, onlooker.json and about.json under one
@@ -21,7 +23,7 @@ from pathlib import Path
 from benchmarks.about import About
 from benchmarks.full_size.cases import CASES, settings_of
 from benchmarks.full_size.onlooker import Onlooker
-from benchmarks.full_size.table import print_course, print_growth, print_table
+from benchmarks.full_size.table import print_course, print_growth, print_hours, print_table
 from driftmap.cli.options import KEY_VARIABLE, overrides_from
 from driftmap.world import load_scenario
 
@@ -37,7 +39,10 @@ def run(options: argparse.Namespace, passed_on: list[str]) -> int:
     poses_per_s = load_scenario(case.scenario, settings).rates.poses_per_s
     About.of(["python", "-m", "benchmarks.full_size", *sys.argv[1:]]).save(options.out)
     with Onlooker(options.out, queries_per_s, poses_per_s).watching():
-        return subprocess.call(command)
+        code = subprocess.call(command)
+    if case.is_hourly:
+        print_hours(options.out)
+    return code
 
 
 def main() -> None:
@@ -55,7 +60,8 @@ def main() -> None:
     course = commands.add_parser("course")
     course.add_argument("folder", type=Path)
     course.add_argument("--step", type=float, default=60.0, help="seconds of the shift in each row")
-    commands.add_parser("growth").add_argument("folder", type=Path)
+    for name in "growth", "hours":
+        commands.add_parser(name).add_argument("folder", type=Path)
     options, passed_on = parser.parse_known_args()
     if options.command == "run":
         sys.exit(run(options, passed_on))
@@ -67,6 +73,8 @@ def main() -> None:
         print_course(options.folder, options.step)
     elif options.command == "growth":
         print_growth(options.folder)
+    elif options.command == "hours":
+        print_hours(options.folder)
     else:
         print("\n".join(f"{name:18} {case.description}" for name, case in CASES.items()))
 

@@ -23,6 +23,7 @@ REAL_TIME_S, SPAN_S, EARLY_S = 600, 600, 900
 LATE_S = -REAL_TIME_S - SPAN_S // 2
 WIPE_S = -1800  # Two real minutes before the part in real time.
 _RESTARTED, _RESTART_GAP_S = 8, 30
+HOURS, _RESTARTED_HOURLY = 8, 4  # A shorter shift is told in eighths too.
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,7 @@ class Case:
     queries_per_s: float = 0.0  # In the whole fleet. They cost the robots CPU, so most cases have none.
     kills_on_cut: bool = False
     compares_restarts: bool = False
+    is_hourly: bool = False
     options: tuple[str, ...] = ()  # Of `driftmap run`. Those on the command line outrank them.
 
 
@@ -59,6 +61,18 @@ def _restarts(robots: int) -> Settings:
         for place, robot in enumerate(chosen)
     ]
     return _faults([*restarts, (WIPE_S, RETURNING_ROBOT, "wipe")])
+
+
+def _hourly_faults(robots: int, duration_s: float) -> Settings:
+    """The same few robots restart in the second half of every hour, and one dies in the third hour."""
+    chosen = np.unique(np.linspace(RETURNING_ROBOT + 1, robots - 1, _RESTARTED_HOURLY).astype(int)).tolist()
+    hour_s = duration_s / HOURS
+    restarts = [
+        (round(hour_s * (hour + 0.5 + 0.08 * place), 1), robot, "restart")
+        for hour in range(HOURS)
+        for place, robot in enumerate(chosen)
+    ]
+    return _faults([*restarts, (2.25 * hour_s, RETURNING_ROBOT, "kill")])
 
 
 _ONE = f"robots = [{RETURNING_ROBOT}]"
@@ -101,6 +115,14 @@ CASES = {
         compares_restarts=True,
         options=("--speed", "10", "--real-time", str(REAL_TIME_S)),
     ),
+    "by-the-hour": Case(
+        "40 robots for a whole shift, with misread tags, restarts, a death and a split at the end",
+        {"robots": "40", "duration_s": "28800", "outliers.misread_tags": "0.003"}
+        | _partition("fragments = 2"),
+        queries_per_s=1,
+        is_hourly=True,
+        options=("--speed", "20", "--real-time", "30"),
+    ),
     "deep": Case("a real mine in 3D, with 100 vehicles at work and fixed radios", scenario="deep"),
     "2000": Case("2,000 robots in 300 km, for 10 minutes", {"robots": "2000", "duration_s": "600"}),
 }
@@ -113,6 +135,9 @@ def settings_of(case: Case, changes: Settings, seed: int) -> Settings:
         settings |= _script(robot_on_tightest_cut(source), kill=_END_S)
     if case.compares_restarts:
         settings = _restarts(load_scenario(case.scenario, settings).robots) | settings
+    if case.is_hourly:
+        scenario = load_scenario(case.scenario, settings)
+        settings = _hourly_faults(scenario.robots, scenario.duration_s) | settings
     return settings
 
 

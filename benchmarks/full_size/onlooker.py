@@ -37,6 +37,8 @@ class Load(msgspec.Struct):
     robots_cpu_s: float
     others_cpu_s: float  # Relays, feeders and the supervisor.
     private_mb: list[float]
+    raw_records: list[int] = []
+    backlogs_s: list[float] = []
 
 
 class Query(msgspec.Struct):
@@ -161,11 +163,11 @@ class Onlooker:
     def _sample_load(self) -> None:
         if not (self._fleet and (running := self._running())):
             return
-        chosen, reached_s = random.sample(running, min(MEMORY_SAMPLES, len(running))), []
+        chosen, statuses = random.sample(running, min(MEMORY_SAMPLES, len(running))), []
         for robot in chosen:
             with self._client(robot) as client:
-                reached_s.append((client.status().newest_pose or 0) / self._poses_per_s)
-        shift_s = statistics.median(reached_s or [0.0])
+                statuses.append(client.status())
+        shift_s = statistics.median(status.newest_pose or 0 for status in statuses) / self._poses_per_s
         at_s, supervisor = time.time(), psutil.Process(self._fleet.pid)
         for process in supervisor, *supervisor.children(recursive=True):
             with contextlib.suppress(psutil.Error):
@@ -173,7 +175,10 @@ class Onlooker:
         robots_s = sum(cpu_s for pid, cpu_s in self._cpu_s.items() if pid in self._robot_pids)
         private_mb = [psutil.Process(robot.pid).memory_full_info().uss / 1e6 for robot in chosen]
         others_s = sum(self._cpu_s.values()) - robots_s
-        self._seen.loads.append(Load(at_s, shift_s, len(self._vehicles()), robots_s, others_s, private_mb))
+        load = Load(at_s, shift_s, len(self._vehicles()), robots_s, others_s, private_mb)
+        load.raw_records = [status.engine.get("raw_records", 0) for status in statuses]
+        load.backlogs_s = [status.backlog_s for status in statuses]
+        self._seen.loads.append(load)
         self._save()
 
     def _query_gap_s(self) -> float:

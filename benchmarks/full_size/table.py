@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.full_size.cases import EARLY_S, LATE_S, REAL_TIME_S, SPAN_S
+from benchmarks.full_size.cases import EARLY_S, HOURS, LATE_S, REAL_TIME_S, SPAN_S
 from benchmarks.full_size.onlooker import FILE_NAME, Load, Query, Restart, Seen
 from driftmap.world import load_scenario
 
@@ -50,6 +50,41 @@ def print_growth(folder: Path) -> None:
             f" It fetched {wiped.fetched_bytes / 1e3:.0f} kB, which take {floor_s:.0f} s over one link"
             f" and {floor_s / max(wiped.neighbours, 1):.0f} s over its {wiped.neighbours}."
         )
+
+
+def print_hours(folder: Path) -> None:
+    """Of the case `by-the-hour`, which may still be running. Its end in real time is left out."""
+    if not (seen := _seen(folder)):
+        return
+    hour_s = seen[0].pace.slow_t / HOURS or max(load.shift_s for load in seen[0].loads) / HOURS
+    hours = [_hour(seen, hour * hour_s, (hour + 1) * hour_s) for hour in range(HOURS)]
+    first, last = hours[0], hours[-1]
+    ratios = {name: last[name] / first[name] for name in last if first.get(name)}
+    rows = [{"hour": str(n)} | {k: f"{v:.1f}" for k, v in hour.items()} for n, hour in enumerate(hours, 1)]
+    print(markdown([*rows, {"hour": "last / first"} | {k: f"{v:.2f}" for k, v in ratios.items()}]))
+    print(f"\nAn hour is {hour_s:.0f} s of the shift, at {seen[0].pace.speed:g} times real speed.")
+    if reported := _reported(folder):
+        print("\n" + markdown([{name: reported[name] for name in SETTLING_COLUMNS}]))
+
+
+def _hour(seen: list[Seen], from_s: float, to_s: float) -> dict[str, float]:
+    """Medians. A map in mid-shift always takes a solve. With a backlog the speed was too high to tell."""
+    machines = [[x for x in machine.loads if from_s <= x.shift_s <= to_s] for machine in seen]
+    loads = [load for some in machines for load in some]
+    spans = [(some[0], some[-1]) for some in machines if some and some[0].shift_s < some[-1].shift_s]
+    restarts = [x for machine in seen for x in machine.restarts if from_s < x.shift_s <= to_s]
+    samples: dict[str, Sequence[float]] = {
+        "raw records": [count for load in loads for count in load.raw_records],
+        "CPU, ms a robot-s": [
+            1e3 * (b.robots_cpu_s - a.robots_cpu_s) / a.robots / (b.shift_s - a.shift_s) for a, b in spans
+        ],
+        "memory, MB": [mb for load in loads for mb in load.private_mb],
+        "a solve, ms": [1e3 * x.took_s for each in seen for x in each.queries if from_s <= x.shift_s < to_s],
+        "a restart, ms": [1e3 * x.took_s for x in restarts],
+        "until its map, ms": [1e3 * x.answered_s for x in restarts if x.answered_s],
+        "backlog, s": [backlog_s for load in loads for backlog_s in load.backlogs_s],
+    }
+    return {name: float(np.median(some)) for name, some in samples.items() if some}
 
 
 def _between(seen: list[Seen], from_s: float, to_s: float) -> dict[str, str]:

@@ -13,7 +13,7 @@ def test_the_case_deep_is_that_scenario_unchanged():
     assert (CASES["deep"].scenario, settings_of(CASES["deep"], {}, seed=1)) == ("deep", {})
 
 
-@pytest.mark.parametrize("name", [name for name in CASES if name != "deep"])
+@pytest.mark.parametrize("name", [name for name in CASES if name not in ("deep", "by-the-hour")])
 def test_a_case_keeps_the_rates_noise_and_outliers_of_underfold(name):
     case, underfold = CASES[name], load_scenario("underfold")
     scenario = load_scenario(case.scenario, case.settings)
@@ -42,3 +42,14 @@ def test_a_whole_shift_restarts_the_same_robots_early_and_late_and_ends_with_a_p
     assert [(scenario.time_of(p.from_s), scenario.time_of(p.until_s)) for p in scenario.partitions] == [
         (28500, 28800)
     ]
+
+
+def test_the_hourly_case_adds_misread_tags_a_death_and_the_same_restarts_in_every_hour():
+    scenario = load_scenario("underfold", settings_of(CASES["by-the-hour"], {}, seed=1))
+    underfold = load_scenario("underfold", {"outliers.misread_tags": "0.003"})
+    for section in "rates", "noise", "outliers", "control":
+        assert getattr(scenario, section) == getattr(underfold, section)
+    faults = scenario.faults.script
+    hours = [[f.robot for f in faults if f.do == "restart" and f.t // 3600 == hour] for hour in range(8)]
+    assert hours == [[2, 14, 26, 39]] * 8
+    assert [f.robot for f in faults if f.do == "kill"] == [1]
