@@ -210,8 +210,9 @@ def test_a_closure_pulls_the_same_through_later_path_and_pins():
 
 @DIMS
 def test_a_conditional_is_renewed_only_for_a_force_that_shows_and_never_for_a_restart(dim):
-    owner = Owner(dim, numbered([*with_prior(dim, drive(dim, 400)), prior_on(dim, 200)])).feed()
-    first = owner.bodies(Subject.CONDITIONAL)
+    owner = Owner(dim, numbered([*with_prior(dim, drive(dim, 400)), prior_on(dim, 200)]))
+    owner.pins = [200]  # As a robot's view has every pose that a record names.
+    first = owner.feed().bodies(Subject.CONDITIONAL)
 
     def under(force):
         owner.forces = Loads(np.array([205]), force * np.eye(owner.group.dof)[:1])

@@ -35,9 +35,14 @@ def is_in_the_turn(m, peer):
     return isinstance(m, Sighting) and m.pose in TURN
 
 
-def test_poses_are_right_where_some_closures_are_promoted_and_others_agreed():
-    table = Table(turning_together()).rest()
-    assert 0 < table.total("closures_promoted") < 15
+@pytest.mark.parametrize(("scale", "promoted"), [(1.0, range(1)), (0.55, range(1, 15))])
+def test_poses_are_right_where_some_closures_are_promoted_and_others_agreed(scale, promoted):
+    logs = {
+        robot: [replace(m, sigma=[scale * x for x in m.sigma]) if isinstance(m, Closure) else m for m in log]
+        for robot, log in turning_together().items()
+    }
+    table = Table(logs).rest()
+    assert table.total("closures_promoted") in promoted
     table.assert_exact(within_rad=2e-4)
 
 

@@ -33,7 +33,6 @@ def own_ends(group: Group, closures: Sequence[Closure], values: Floats) -> Rows:
     rows["owned"], rows["mark"] = True, _marks(group, closures, values, logs)
     rows["vectors"][:, Vector.MEASURED] = logs
     rows["matrices"][:, Matrix.NOISE] = root_of_sum(np.linalg.inv(floored.mT))
-    rows["matrices"][:, Matrix.SLOPE] = group.adjoint(group.inverse(values))
     return rows
 
 

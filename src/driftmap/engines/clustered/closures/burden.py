@@ -14,11 +14,10 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from driftmap.engines.clustered.chain.window import Window
-from driftmap.engines.clustered.closures.promotion import along_own_bends
+from driftmap.engines.clustered.closures.promotion import MOST_SHARE
 from driftmap.model.arrays import Bools, Floats, Ints
 
-_MOST_SHARE = 0.01  # See journal/bugs/bug-crowded-closures.md.
-_HOPELESS = 5 * _MOST_SHARE  # By a guess. Promoting is right in any case, so this only saves letters.
+_HOPELESS = 5 * MOST_SHARE  # By a guess. Promoting is right in any case, so this only saves letters.
 _REMEMBERED = 2000  # Closures. A crowd is over its share long before.
 
 
@@ -72,10 +71,10 @@ class Burden:
     def __init__(self) -> None:
         self._loads: dict[Hashable, _Load] = {}
 
-    def is_too_great(
+    def shares(
         self, site: Site, names: Sequence[Hashable], poses: Sequence[int], roots: Sequence[Floats]
-    ) -> Bools:
-        """For those closures' terms, in the site's frame. Later ones are weighed with them in any case."""
+    ) -> tuple[Floats, Floats]:
+        """Each one's S, and its own part of that. Later ones are weighed with them in any case."""
         first, last = site.poses[[0, -1]].tolist()
         for name in names:
             self._loads.pop(name, None)
@@ -90,4 +89,12 @@ class Burden:
             del self._loads[next(iter(self._loads))]
         every = np.array([*roots, *earlier])
         bends = every.reshape(*every.shape[:2], -1) @ site.sigmas
-        return along_own_bends(bends[: len(roots)], bends) > _MOST_SHARE
+        own = bends[: len(roots)]
+        return along_own_bends(own, bends), np.linalg.eigvalsh(own @ own.mT)[:, -1].clip(min=0)
+
+
+def along_own_bends(some: Floats, every: Floats) -> Floats:
+    """For each of some closures, the s of every one along the bend that it feels most."""
+    axes = np.linalg.svd(some, full_matrices=False)[2][:, 0]
+    rows = every.reshape(-1, every.shape[-1])
+    return ((axes @ (rows.T @ rows)) * axes).sum(axis=1)

@@ -9,7 +9,7 @@ keeps it, and restates its cavity. The pins may then move, so rounds go on until
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence, Set
 
 import numpy as np
 
@@ -17,8 +17,8 @@ from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.asking import MOST_ROUNDS
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector, cavities
-from driftmap.engines.clustered.closures.ends import Ends, Rows, clusters, numbers_of
-from driftmap.engines.clustered.closures.forces import forces_on, standing, turns_of
+from driftmap.engines.clustered.closures.ends import Ends, Rows, clusters, numbers_of, turns_of
+from driftmap.engines.clustered.closures.forces import forces_on, standing
 from driftmap.engines.clustered.closures.messages import MOST_RESHAPING_M
 from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.contract import Believed
@@ -35,11 +35,11 @@ Locate = Callable[[Sequence[int], Sequence[int]], Joint]  # Landmarks and own po
 class Drags:
     def __init__(self, robot: int, path: PathReader, ends: Ends) -> None:
         self._robot, self._path, self._ends = robot, path, ends
-        self._pins: Mapping[int, int] = {}
+        self._pins: Set[int] = frozenset()
         self._rounds = 0  # That have changed a drag, one after another, with those pins.
 
-    def review(self, pins: Mapping[int, int], locate: Locate, believed: Believed) -> bool:
-        """Each pin on summed path comes with how many records name it. Returns whether a drag changed."""
+    def review(self, pins: Set[int], locate: Locate, believed: Believed) -> bool:
+        """Of the pins on summed path. Returns whether a drag changed."""
         self._rounds, self._pins = self._rounds * (pins == self._pins), pins
         left = [*self._dragging(pins, believed)] if self._ends.pages and self._rounds < MOST_ROUNDS else []
         groups = [[pin for pin, _ in some] for some in clusters(((x, 0) for x in left), self._path.number_of)]
@@ -57,13 +57,13 @@ class Drags:
         self._rounds = self._rounds + 1 if has_changed else self._rounds * (not left)
         return has_changed
 
-    def _dragging(self, pins: Mapping[int, int], believed: Believed) -> Iterator[int]:
-        """Those near a closure's term, less those of promoted closures that the cavities have already."""
-        for cluster in clusters(pins.items(), self._path.number_of):
-            rows = self._ends.around(cluster[0][0], cluster[-1][0]).rows
-            pulls, bears = standing(self._robot, rows, believed)
-            agreed = [] if rows["vectors"][:, Vector.DRAG].any() else rows["pose"][pulls & ~bears].tolist()
-            yield from (pin for pin, count in cluster if bears.any() and not 0 < count <= agreed.count(pin))
+    def _dragging(self, pins: Set[int], believed: Believed) -> Iterator[int]:
+        """Those near a closure's term. A promoted closure passes on what drags its other end."""
+        for cluster in clusters(((pin, 0) for pin in pins), self._path.number_of):
+            if standing(self._robot, self._ends.around(cluster[0][0], cluster[-1][0]).rows, believed)[
+                1
+            ].any():
+                yield from (pin for pin, _ in cluster)
 
     def _renew(
         self, free: Window, span: tuple[int, int], pins: Ints, locate: Locate, believed: Believed

@@ -15,7 +15,7 @@ from driftmap.engines.clustered.chain.window import FADED, Window
 from driftmap.engines.clustered.closures import cavities
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.roots import root_of_sum
-from driftmap.engines.clustered.wire.letters import Ask, Restated
+from driftmap.engines.clustered.wire.letters import EDITION, Ask, Restated
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.system.shelf import Shelf
@@ -25,6 +25,7 @@ T = TypeVar("T")
 
 PAGE_POSES = 256
 NOTE = b"cp"
+_LAST_EDITION = 2**16 // EDITION - 1  # That a row has room for.
 # A cavity is told again when the other end's pose is this far off without it.
 _TOLERANCE_M, _TOLERANCE_RAD = 0.0005, 0.00005
 
@@ -73,6 +74,11 @@ def vectors_of(rows: Rows, which: Vector) -> Floats:
     return rows["vectors"][:, which].astype(np.float64)
 
 
+def turns_of(group: Group, rows: Rows) -> Floats:
+    """From the tangent of each end's own pose to that of the pose which its closure names."""
+    return group.adjoint(group.exp(-vectors_of(rows, Vector.MEASURED)))
+
+
 def numbers_of(rows: Rows) -> tuple[Floats, Floats]:
     """As the kernels take them."""
     return rows["matrices"].astype(np.float64), rows["vectors"].astype(np.float64)[..., None]
@@ -101,11 +107,17 @@ class Run:
         return np.array([known.get(key, -1) for key in keys], dtype=np.int64)
 
     def insert(self, new: Rows, window: Window) -> Ints:
-        """Adds ends at poses of the window, and says where they are. Their slopes are yet to be whitened."""
+        """Adds ends at poses of the window, and says where they are."""
         rows = joined([self.rows, new], new.dtype)
         order = np.argsort(rows["pose"], kind="stable")
-        self.rows = rows = rows[order]
-        is_new, poses, matrices = order >= len(rows) - len(new), rows["pose"], rows["matrices"]
+        self.rows = rows[order]
+        self.describe(places := np.argsort(order)[len(rows) - len(new) :], window)
+        return places
+
+    def describe(self, ends: Ints, window: Window) -> None:
+        """Notes how the poses of those ends give way, and follow the ends beside them."""
+        rows, is_new = self.rows, np.isin(np.arange(len(self.rows)), ends)
+        poses, matrices = rows["pose"], rows["matrices"]
         first, stop = poses.searchsorted(window.poses[0]), poses.searchsorted(window.poses[-1], side="right")
         places = window.poses.searchsorted(poses[first:stop])
         roots, links = np.zeros((2, len(rows), self._group.dof, self._group.dof))
@@ -113,8 +125,14 @@ class Run:
         relinked = is_new.copy()
         relinked[1:] |= is_new[:-1]
         matrices[relinked, Matrix.LINK] = links[relinked]
-        matrices[is_new, Matrix.SLOPE] = matrices[is_new, Matrix.SLOPE] @ roots[is_new]
-        return np.argsort(order)[len(rows) - len(new) :]
+        matrices[is_new, Matrix.SLOPE] = turns_of(self._group, rows[is_new]) @ roots[is_new]
+
+    def renew(self, ends: Ints, editions: Ints, window: Window) -> None:
+        """Begins those editions, on the path as it is now."""
+        self.describe(ends, window)
+        self.rows["vectors"][ends, Vector.DRAG] = 0
+        firsts, told = np.minimum(editions, _LAST_EDITION) * EDITION, self.rows["told_version"]
+        told[ends] = np.maximum(firsts, told[ends] + 1)
 
     def remove(self, places: Ints) -> None:
         links = self.rows["matrices"][:, Matrix.LINK]

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.closures.cavities import Matrix, Vector, cavities
+from driftmap.engines.clustered.closures.cavities import Matrix, cavities
 from driftmap.engines.clustered.closures.ends import (
     PAGE_POSES,
     Cavities,
@@ -12,7 +12,7 @@ from driftmap.engines.clustered.closures.ends import (
     Rows,
     matrices_of,
     numbers_of,
-    vectors_of,
+    turns_of,
 )
 from driftmap.engines.clustered.contract import Standing
 from driftmap.geometry import Group
@@ -33,11 +33,6 @@ def standing(robot: int, rows: Rows, believed: Standing) -> tuple[Bools, Bools]:
         terms[at] = believed.includes(owner, rows["seq"][at])
         raw[at] = believed.has_raw(owner, rows["seq"][at])
     return terms | raw, terms
-
-
-def turns_of(group: Group, rows: Rows) -> Floats:
-    """From the tangent of each end's own pose to that of the pose which its closure names."""
-    return group.adjoint(group.exp(-vectors_of(rows, Vector.MEASURED)))
 
 
 def forces_on(group: Group, rows: Rows, pulls: Bools) -> Floats:

@@ -1,39 +1,50 @@
-"""The one rule that promotes a closure between summed poses: floods it as measured, with both poses pinned.
+"""The rule that promotes a closure between summed poses: floods it as measured, with both poses pinned.
 
-A term has η alone, so its force is frozen. Each end weighs what that puts at stake, in the closure's sigmas:
+A term has η alone, so its force is frozen. It pulls on the tags by H, the difference of its two poses' gains,
+and so leaves out a share S of what the map knows of a bend (see `burden`). In the closure's sigmas, the force
+is wrong by a *doubt* d, as the shape and the path may still move. Later closures change it by about
+X = x / (1 + 2x), where x is a pose's variance given the tags. The owner knows both ends, and promotes it if
 
-    stake = (√S + x + y) √s + x √limit + c √p
+    S max(limit, X²) > limit²      for the map, or if d would move a pose by a fifth of what is promised.
 
-The tags' shape may still move the pose by √s, so the force is wrong by that much. The map takes up √S of
-it, where S adds up the s of all the closures that feel the same bend, and so err together. The pose takes up
-its own variance x, and whatever hangs from the path a turn y. The other end may be off by as much as the
-limit lets it. A prior or raw path may also drag the pose by √p. Its conditional allows for that, but the
-other robot's pose never learns of it.
+S and most of d fall with each pass, so on old ground nothing is promoted for its strength.
 
-At the newest pose of a robot that has stopped, path that is still to come may move the pose, which adds to s
-and S. Its y is weighed only where the map ends. The joint to that path passes on how the force changes.
+Each end also weighs what the ends of its summed path put at stake:
 
-A tag that hangs from one far sighting has the whole force at stake: a belief may have the term before the
-conditional that passes it on to that sighting's pose.
+    stake = (√T + x) √t + y √(s + t) + c √p
+
+At the newest pose of a robot that has stopped, path that is still to come may move the pose by √t, and T adds
+that up over its crowd. Whatever hangs from the path takes up a turn y, of that and of the √s by which the
+tags' shape may move the pose; at a stop, only where the map ends. A prior or raw path may drag the pose
+by √p. Its conditional allows for that, but the other robot's pose learns of it only at rest.
+
+A pin's conditional carries the forces of the terms beside it, and its robot may die before it has said so.
+So closures that would then move each other's poses too far are promoted together. A tag that hangs from one
+far sighting has the whole force at stake, since only a conditional passes it on to that sighting's pose.
 """
 
 from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse.csgraph import connected_components
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.atlas import Atlas
+from driftmap.engines.clustered.closures.cavities import linked
 from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.model.arrays import Bools, Floats, Ints
 
-# By dimension. On new ground the usual stake is 0.008 in the plane, and few but a blind end's are over.
-# In space it is 0.035, and a tunnel's closures hold one twist, and so err together. See journal/promotion.md.
+MOST_SHARE = 0.01  # See journal/retiring-closures.md, as for the rest.
+# By dimension. In space a tunnel's closures hold one twist, and so err together.
 _MOST_STAKE = {2: 0.07, 3: 0.01}
 # The turn that counts as y = 1. A hundred metres of raw path may hang from nothing else. A prior has rivals.
 _TURN_RAD, _PRIOR_TURN_RAD = 0.00007, 0.001
 _SWING_M = 0.0025  # How far a sigma of force may swing a tag that hangs from one sighting.
 _DRAGGED, _LARGEST_CROWD = 0.07, 8  # c, for each closure with the same robot. A larger crowd shares its load.
+_MOVE_M, _MOVE_RAD = 0.002, 0.0002  # The sigma of a pose's error: a fifth of what is promised.
+_TIED = 0.5  # Of that, by one closure's force.
+_LEAST_GIVE = 2.0  # However sure its poses are, a force may be wrong by no more than half a sigma.
 
 
 class Reason(IntEnum):
@@ -42,6 +53,23 @@ class Reason(IntEnum):
     RAW_PATH = 2
     NO_COMMON_TAGS = 3
     TOO_STRONG = 4
+
+
+class Weighed(NamedTuple):
+    """What one end finds of a closure, in that closure's sigmas."""
+
+    is_strong: bool = False
+    doubt: float = 0.0  # By how much its pose may yet move, whatever the tags that both ends have do.
+    give: float = 0.0  # How far its pose moves if the gap is wrong by one sigma, in what it may.
+    variance: float = 0.0  # x
+    crowd: int = 0  # Those of one window that have the same number are terms all together, or not at all.
+
+    def is_too_great(self, share: float, doubt: float, other_variance: float) -> bool:
+        """With that S and d, and that x at the other end. Whichever end gives more counts."""
+        variance = max(self.variance, other_variance)
+        give = max(self.give * variance / self.variance if self.variance else 0.0, _LEAST_GIVE)
+        changed = variance / (1 + 2 * variance)
+        return share * max(MOST_SHARE, changed**2) > MOST_SHARE**2 or doubt * give > 1
 
 
 class Stakes(NamedTuple):
@@ -56,29 +84,45 @@ class Stakes(NamedTuple):
     frames: Bools  # For each, the landmarks by which the two paths are compared.
     slack: Floats | float = 0.0  # The covariance of that comparison's own error.
 
-    def are_too_high(self, free: Window) -> Bools:
+    def weighed(self, free: Window) -> list[Weighed]:
         """`free` is the window with no pins."""
         ends = dict.fromkeys(self.path.ways_on(self.window).tolist(), _TURN_RAD)
         dragged, turns = self._at_ends(free, ends | dict.fromkeys(self.window.pins.tolist(), _PRIOR_TURN_RAD))
-        bends = self._bends(free)
+        whitening, unit, spreads = self.whitening, np.eye(free.group.dof), free.spreads[self.places]
+        to_come = np.zeros_like(spreads)
         if (tip := int(free.poses[-1])) not in ends:
-            across = free.covariances_with(tip)
-            moves = np.linalg.solve(np.linalg.cholesky(across[-1]), across[self.places].mT).mT
-            bends = np.concatenate([bends, moves], axis=2)
-            if not self.atlas.goes_beyond(free):
-                turns += self._at_ends(free, {tip: _TURN_RAD})[1]
-        spreads = np.array([bends @ bends.mT + self.slack, free.spreads[self.places], dragged])
-        bent, own, drags = np.abs(np.linalg.eigvalsh(self.whitening @ spreads @ self.whitening.mT)[..., -1])
-        drags, crowds = np.sqrt(drags), np.unique(self.peers, return_inverse=True)[1]
+            to_come, more_turns = self._at_ends(free, {tip: _TURN_RAD})
+            turns += 0 if self.atlas.goes_beyond(free) else more_turns
+        own, dragged, to_come, slack = (
+            whitening @ x @ whitening.mT for x in (spreads, dragged, to_come, self.slack + 0 * unit)
+        )
+        drags, crowds = np.sqrt(_largest(dragged)), np.unique(self.peers, return_inverse=True)[1]
         drags = np.minimum(np.bincount(crowds, drags)[crowds], _LARGEST_CROWD * drags)
-        limit = _MOST_STAKE[free.group.dim]
-        shared = np.minimum(bent + _from_neighbours(self.whitening @ bends), _LARGEST_CROWD * bent)
-        taken = np.sqrt(shared) + own + turns
-        levers = {
-            pose: _SWING_M / far_m for pose, far_m in self.path.levers(self.window).items() if far_m > 0
-        }
+        sizes = np.minimum((ties := self._ties(free)).sum(axis=1), _LARGEST_CROWD)
+        bends, yields, tips = whitening @ self._bends(free), _largest(own), np.sqrt(_largest(to_come))
+        unsure = np.sqrt(_largest(bends @ bends.mT + to_come + slack))
+        stakes = (np.sqrt(sizes) * tips + yields) * tips + turns * unsure + _DRAGGED * drags
+        crowded = sizes[:, None, None]
+        moves = crowded * spreads @ whitening.mT @ np.linalg.inv(unit + 2 * crowded * own)
+        moves /= np.where(np.arange(len(unit)) < free.group.dim, _MOVE_M, _MOVE_RAD)[:, None]
+        doubts, gives = np.sqrt(_largest(np.array([to_come + slack + dragged, moves @ moves.mT])))
+        levers = {pose: _SWING_M / far for pose, far in self.path.levers(self.window).items() if far > 0}
         swings = self._at_ends(free, levers)[1] > 1
-        return swings | (taken * np.sqrt(bent) + own * np.sqrt(limit) + _DRAGGED * drags > limit)
+        found = swings | (stakes > _MOST_STAKE[free.group.dim]), doubts, gives, yields
+        return [*map(Weighed, *(x.tolist() for x in found), self._crowds(ties * yields * gives > _TIED))]
+
+    def _ties(self, free: Window) -> Floats:
+        """About the correlation of each two of the poses, where it is greatest."""
+        order = np.argsort(self.places)
+        links = linked(free.given.links, free.spreads, self.places[order])[1]
+        fading = np.empty(len(order))
+        fading[order] = np.cumsum(np.log(_largest(links @ links.mT) + 1e-12) / 2)
+        return np.exp(-np.abs(fading - fading[:, None]))
+
+    def _crowds(self, are_tied: Bools) -> list[int]:
+        if are_tied.sum() == are_tied.trace():
+            return [*range(len(are_tied))]
+        return connected_components(are_tied & (self.peers == self.peers[:, None]))[1].tolist()
 
     def _bends(self, free: Window) -> Floats:
         """Roots of the poses' covariance from the shape of the landmarks."""
@@ -99,13 +143,5 @@ class Stakes(NamedTuple):
         return dragged, turns
 
 
-def _from_neighbours(bends: Floats) -> Floats:
-    """For each closure, the s of all the others along the bend that it feels most."""
-    return along_own_bends(bends, bends) - np.linalg.norm(bends, ord=2, axis=(1, 2)) ** 2
-
-
-def along_own_bends(some: Floats, every: Floats) -> Floats:
-    """For each of some closures, the s of every one along the bend that it feels most."""
-    axes = np.linalg.svd(some, full_matrices=False)[2][:, 0]
-    rows = every.reshape(-1, every.shape[-1])
-    return ((axes @ (rows.T @ rows)) * axes).sum(axis=1)
+def _largest(covariances: Floats) -> Floats:
+    return np.abs(np.linalg.eigvalsh(covariances)[..., -1])

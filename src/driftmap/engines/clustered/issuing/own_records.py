@@ -7,12 +7,13 @@ from msgspec.structs import replace
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.wire.lineage import TAG_BITS, is_authored, tag_of
 from driftmap.engines.clustered.wire.terms import Addressed
-from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.engines.clustered.wire.topics import subject_of, topic_of
 from driftmap.geometry import GROUPS
 from driftmap.model.messages import Change, Record
 from driftmap.model.spans import NetChange, Spans
 
 ECHO_WAIT_S = 3.0  # The exchange hands a record back at once, unless it holds a higher one.
+_MERGED, _LAST = (Subject.PIECE, Subject.CONDITIONAL, Subject.SINGLE, Subject.TERM), 2**63
 
 
 class OwnRecords:
@@ -32,6 +33,8 @@ class OwnRecords:
         live = [(r.first, r.last, r.body) for r in self.overlapping(topic, first, last) if r.body]
         if live == ([(first, last, body)] if body else []):
             return Change([], [])
+        if not body and subject_of(topic) in _MERGED:
+            first, last = self._with_withdrawn(topic, first, last)
         known = self._spans.next_revision(self._robot, topic, first, last)
         revision = self._signed(topic, max(known, least_revision << TAG_BITS))
         return self._issue(Record(self._robot, topic, first, last, revision, body))
@@ -47,7 +50,7 @@ class OwnRecords:
                 net.extend(self._spans.bury(record))
         changed = net.take()
         for record in self._wanted.intersection([*change.removed, *changed.removed]):
-            rivals = self.overlapping(record.topic, record.first, record.last)
+            rivals = [x for x in self.overlapping(record.topic, record.first, record.last) if x.body]
             if any(rival.last > record.last or _last_summed(rival) > logged for rival in rivals):
                 self._forget(record)  # The rival may have measurements that went with a disk.
             else:
@@ -73,12 +76,25 @@ class OwnRecords:
 
     def take_unsent(self, now_s: float) -> list[Record]:
         unsent = [record for record, sent_s in self._unechoed.items() if sent_s == inf]
-        self._unechoed.update(dict.fromkeys(unsent, now_s))
+        self._unechoed = {x: min(sent_s, now_s) for x, sent_s in self._unechoed.items() if x in self._wanted}
         return unsent
 
     @property
     def wake_s(self) -> float:
         return min(self._unechoed.values(), default=inf) + ECHO_WAIT_S
+
+    def _with_withdrawn(self, topic: int, first: int, last: int) -> tuple[int, int]:
+        """That span and the withdrawn ones beside it, so that one record says so between any two others."""
+        low, high = 0, _LAST
+        for x in (x for x in self.overlapping(topic, low, high) if x.body):
+            low, high = (
+                x.last + 1 if x.last < first else low,
+                min(high, x.first - 1 if x.first > last else high),
+            )
+        gone = [x.record for x in self._spans.held(self._robot, topic, low, high) if not x.record.body]
+        return max(min([first, *(x.first for x in gone)]), low), min(
+            max([last, *(x.last for x in gone)]), high
+        )
 
     def _signed(self, topic: int, least: int) -> int:
         """The lowest revision from that one on that names this life, if the topic is of its own evidence."""
@@ -88,7 +104,10 @@ class OwnRecords:
         change = self._spans.add(record)
         for old in *change.removed, *self._lost:
             if old.topic == record.topic and old.first <= record.last and record.first <= old.last:
+                is_due = not old.body and self._unechoed.get(old) == inf
                 self._forget(old)
+                if is_due and (old.first < record.first or record.last < old.last):
+                    self._unechoed[old] = inf  # It still withdraws the rest of its span.
         self._wanted.add(record)
         self._unechoed[record] = inf
         return change

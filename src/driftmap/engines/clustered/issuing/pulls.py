@@ -62,7 +62,7 @@ class Pulls:
         self._pulls: dict[Record, _Pull] = {}  # Those that touch its own poses.
         self._covering: dict[int, Record] = {}  # By own seq off the path.
         self._pins: set[int] = set()
-        self._given: tuple[frozenset[int], frozenset[int]] | None = None
+        self._given: tuple[frozenset[int], int, frozenset[int]] | None = None
         self._withheld: dict[Record, dict[int, Timed]] = {}  # By seq.
         self._replacing: dict[int, Record] = {}  # By seq: the pulls whose closures are being agreed again.
         self._has_spoken = False
@@ -88,7 +88,6 @@ class Pulls:
                     pushed = inherited.pushed_by(record)
                     pins = sorted({pose for robot, pose in pushed if robot == self._robot})
                     self._pulls[record] = _Pull(seqs, (*pins,), loads)
-        self._given = self._given if self._pins == before[1] else None
         return before != (self._pulls.keys(), self._pins)
 
     def last_seq_of_path(self) -> int:
@@ -112,10 +111,10 @@ class Pulls:
 
     def with_pins(self, live: frozenset[int]) -> frozenset[int]:
         """Those pins, and the ones that relics name. It is the same object while they stay the same."""
-        self.has_news()
-        if not self._given or self._given[0] is not live:
-            self._given = live, live | self._pins if self._pins else live
-        return self._given[1]
+        if not self._given or self._given[0] is not live or self._given[1] != self._relics.version:
+            more = self._relics.pins_of(self._robot)
+            self._given = live, self._relics.version, live if more <= live else live | more
+        return self._given[2]
 
     def withholds(self, closure: Closure, taken_s: float) -> bool:
         """Whether it takes the closure, to release it later. It may be offered twice."""
