@@ -20,9 +20,7 @@ def test_the_end_of_a_long_dead_end_is_within_a_centimetre():
     assert not list(_convergence_faults(finding))
 
 
-@pytest.mark.parametrize(
-    "dim", [2, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="part of that path stays raw"))]
-)
+@pytest.mark.parametrize("dim", [2, 3])
 def test_catching_up_on_known_ground_does_not_cost_the_time_away(dim):
     def sent_after(poses):
         log = with_prior(dim, drive(dim, poses, step_m=20 / poses))

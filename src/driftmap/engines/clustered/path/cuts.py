@@ -6,12 +6,14 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.candidate import MOST_LANDMARKS, is_lost
 from driftmap.engines.clustered.path.issued import Issued, among
+from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import FEW_SIGHTINGS
 from driftmap.model.ranges import within
 
 # Where a piece ends depends on the log alone, unless measurements pause. So a life that issues a path again
 # cuts it as the last one did, and a belief can take up the second telling where the first one ends.
 PIECE_POSES, PIECE_S = 300, 15.0  # The second is by the measurements' own times.
+LONGEST_POSES = 2400  # Of one that stands, or creeps, until it has a frame's worth of tags.
 LATE_S = 2.0  # A piece is issued that long after its time is up, even if the log has not got so far.
 LAG_POSES = 30  # A cut stays this far behind the newest pose, to see which glimpsed tags go on.
 _MOST_NEW_LANDMARKS = 9  # Of a piece, whose bytes grow with the square of its landmarks.
@@ -22,6 +24,16 @@ _CROWD = 48  # Among fewer landmarks, one that is sighted once is taken for a mi
 def share_of_piece(robot: int, first: int) -> float:
     """The first is shorter, or robots that start together would all issue at the same moments."""
     return 1.0 if first else 1 - 0.6 * (robot * 0.618034 % 1)
+
+
+def framing_end(store: Store, first: int, last: int, limit: int) -> int:
+    """A piece that opens summed path with too few tags for a frame goes on to more, if the log does."""
+    dim = store.group.dim
+    if not 0 < (store.chain(first, last).track_lengths >= FEW_SIGHTINGS).sum() < dim:
+        return last
+    chain = store.chain(first, min(first + LONGEST_POSES, limit))
+    arrivals = np.sort(chain.seen_from[np.unique(chain.tracks, return_index=True)[1]])
+    return min(first + int(arrivals[dim - 1]) + PIECE_POSES, limit) if len(arrivals) >= dim else last
 
 
 def natural_end(chain: Chain, issued: Issued, is_summed: bool) -> int:

@@ -11,8 +11,8 @@ from dataclasses import replace
 import numpy as np
 
 from driftmap.engines.clustered.path import stretches
-from driftmap.engines.clustered.path.cuts import LAG_POSES, PIECE_POSES
-from driftmap.engines.clustered.path.issued import NO_RANGES, NONE, Issued, RawPiece, overlap
+from driftmap.engines.clustered.path.cuts import LAG_POSES, LONGEST_POSES, PIECE_POSES
+from driftmap.engines.clustered.path.issued import NO_RANGES, NONE, Issued, RawPiece, overlap, united
 from driftmap.engines.clustered.path.planner import Planner
 from driftmap.model.ranges import merged, ranges_of, without
 
@@ -37,13 +37,15 @@ class Retirement:
             if not (old := [*self._next(planner, is_ripe)]):
                 return
             first, last = old[0].draft.first, old[-1].draft.last
+            if not issued.has(store.steps_around(store.number_from(last))).all():
+                return  # It has only just been cut.
             if not _retired(planner, old):
                 due = 2 * store.newest - store.number_from(first)
                 self._waiting = np.vstack([self._waiting, [first, last, due]])
 
     def _next(self, planner: Planner, is_ripe: IsRipe) -> Iterator[RawPiece]:
         """The oldest records in a row that are worth a try."""
-        store, issued, first, last = planner.store, planner.issued, None, 0
+        store, issued, first, last, tags = planner.store, planner.issued, None, 0, NONE
         spans = np.array([(x.draft.first, x.draft.last) for x in issued.pieces], dtype=np.int64).reshape(
             -1, 2
         )
@@ -51,11 +53,12 @@ class Retirement:
             if not (_may_be_summed(issued, piece := issued.pieces[at]) and is_ripe(piece)):
                 continue
             start, stop = map(store.number_from, spans[at].tolist())
+            most = PIECE_POSES + LAG_POSES if len(tags) > store.group.dim else LONGEST_POSES
             if first is None:
                 first = start
-            elif start > last + 1 or stop > min(first + PIECE_POSES + LAG_POSES - 1, store.run_of(first)[1]):
+            elif start > last + 1 or stop > min(first + most - 1, store.run_of(first)[1]):
                 return
-            last = stop
+            last, tags = stop, united(tags, piece.landmarks)
             yield piece
 
 
