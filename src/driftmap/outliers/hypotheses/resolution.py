@@ -204,8 +204,10 @@ class Resolution:
                 near.absorb(place)
         kept: list[Place] = []
         is_surveyed = any(self._is_surveyed(place) for places in by_frame.values() for place in places)
-        for _, places in sorted(by_frame.items()):
-            sound = [place for place in places if not (is_surveyed and self._may_be_misread(landmark, place))]
+        tracked = {frame for frame, places in by_frame.items() if any(place.information for place in places)}
+        for frame, places in sorted(by_frame.items()):
+            is_known = is_surveyed or (tracked and frame not in tracked)  # Then a hinge may be misread.
+            sound = [place for place in places if not (is_known and self._may_be_misread(landmark, place))]
             if not (sound := sound or [place for place in places if place.information]):
                 for place in places:
                     self._set_aside(place)
