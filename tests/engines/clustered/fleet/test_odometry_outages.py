@@ -173,9 +173,9 @@ def test_the_audit_finds_no_promise_broken(ride):
     assert [verdict.detail for verdict in report.promises if verdict.held is False] == []
 
 
-@pytest.mark.xfail(strict=True, reason="a smooth error of under ten sigmas passes screening's wide gate")
-def test_wheels_that_spin_for_fifteen_centimetres_leave_the_poses_covered():
-    ride = Ride("spin", 3, 3, pace_m=0.05, before=400, after=400, seed=132)
+@pytest.mark.parametrize("dim", [2, 3])
+def test_wheels_that_spin_for_fifteen_centimetres_leave_the_poses_covered(dim):
+    ride = Ride("spin", dim, 3, pace_m=0.05, before=400, after=400, seed=132)
     assert ride.misses(ride.table().rest()) < 6
 
 

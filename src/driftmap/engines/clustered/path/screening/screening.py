@@ -160,6 +160,11 @@ def is_quiet(fit: Fit) -> bool:
     return bool(seen < most / 3 and steps < most / 40 and _shifts(fit).max(initial=0.0) < most / 3)
 
 
+def most_by_tags(fit: Fit) -> float:
+    """About the most χ² that one false sighting or one moved tag would explain."""
+    return float(max(_misfits(fit.sighting_rows).max(initial=0.0), _shifts(fit).max(initial=0.0)))
+
+
 def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
     """Only the measurements that are open can be blamed."""
     chain, open_sightings = _cartesian(chain), open_sightings & ~chain.sightings.trusted
