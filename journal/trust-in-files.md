@@ -17,6 +17,10 @@ So the reader compares each sighting with those of the five poses on either side
 We had guessed that Victoria Park's large residuals were long tails. About 20 of its sightings land within centimetres of another tree's, so they are very likely wrong associations. But its users
 compare with the published optimum, and nothing in the file proves them wrong. Such weaker cases get a note that names `sightings=judged`. The limits were chosen with these two sets in view.
 
+**A lone wrong id** has no track within five poses. The reader also reckons to the landmark's last and next sighting, however far. With the stated drift, Victoria Park had a dozen or more beyond 20 sigma,
+up to 50, since its odometry is biased. Allowing every step three sigmas, all alike, its worst is 11. DLR has one at 25: it is 2.4 m from its tag's other two, and 26 sigma off in the published optimum.
+That is worse than our own test's, so no rule could doubt the one and spare the other. Such a sighting keeps its trust, and gets a note with its line and `sightings=judged`.
+
 ## The only edge between two sessions
 
 Every edge on no loop was trusted, as the odometry of a branch. A false closure between two sessions was then 20 m and 167 sigma off. Odometry leads forward to a pose that has no step yet, so
