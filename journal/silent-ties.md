@@ -43,10 +43,29 @@ What failed on the way:
 
 A lift is likewise one number: straight up or down. Closures that fit that are heard however many false runs there are. In the plane there are no lifts, and the old rule stays.
 
-## Three search seeds
+## Wheels that spin smoothly, among tags
+
+Screening's gate is a χ² of about 100, for a whole step and for real sensors' tails. Wheels that spun for 15 cm had less, and left poses 7 sigma off. A spin is one number too, so its gate can be 37 at a false alarm in 10⁹ steps.
+
+| 12 drives each, 2D and 3D, at 5 cm a step | worst pose, in sigmas | with the test, before its last two rules |
+| --- | --- | --- |
+| 10 cm | 4.3 to 5.9 | 3.1 to 5.6; 3 are caught |
+| 15 cm | 5.9 to 7.6 | 2.9 to 4.9 |
+| 20 cm | 3.0 to 8.3 | 3.0 to 7.0 |
+
+A fit blames only a spin's middle, so one more step goes on each side. The 7.0 is not mended by that: the wide gate rejects one step of four there, and the rest stay.
+The test costs 0.5% of an owner's CPU, and never fired in 254 pieces of `underfold`.
+
+On MRCLAM it first rejected 82 steps in ten places, which the truth shows to be only 1 to 5 cm off. Asking that the sightings be quiet afterwards removed none of those.
+Most had poses with no sighting, which would have lost their frame. So each pose within must see two tags, and **where sightings are sparser a small spin is still kept**.
+Widening the poses instead was not built: a snapshot and a planner's query fit different windows, and would disagree about when to do it.
+
+## Search seeds
 
 | seed | miss | cause | cure |
 | --- | --- | --- | --- |
 | 9105436 | 164 sigma | no moved tag at all. A path of 11 poses had short tracks, so nobody looked for misreadings, and one alone placed a tag | always look |
 | 9201057 | 1,190 | two ids were misread in one look, one of them *as* the other's host. So the host seemed to be read too | that reading must be at the host's spot |
 | 9200823 | 33 | a moved tag kept its distance from the only other across four doubtful steps, and a step took the blame. The tags beyond a failed step were doubted only if a piece came next | steps that are in count as path |
+| 9300745 | 0.29 of the batch's sigma | a misreading at a path's last pose was a hinge to its tag's true frame. The cost counted it as a mistake, but it was used | it is rejected, as it was for a surveyed tag |
+| 9302211 | 327 mm from the batch | a small sum kept its distance from a moved tag's other place, and swung there. That broke a second tag, for the price of a second track of the first | a moved tag is one mistake, and each further track one gate. Its loose tracks are challenged like anchors |

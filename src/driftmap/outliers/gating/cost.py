@@ -19,6 +19,7 @@ from driftmap.outliers.structure.joining import may_be_misread
 ANCHOR = 6.0  # A prior or a survey.
 STEP = 5.7  # One that is in doubt. It ties with an anchor, and with a tag.
 TAG = 5.35  # It has moved, or a body has misread it. That is too common to put a prior in question.
+TRACK = 1.0  # Each further one of a tag in two places. It is one event, but no track that passes may go.
 CLOSURE, FOLLOWER = 3.5, 0.5  # The first of each `RUN` in a row, and each of the others.
 RUN_M = 10.0  # Closures between two paths are in a row if both their ends are this near.
 TIE = 0.5  # Explanations that are closer than this are both covered. It is odds of 2,000 to 1, or more.
@@ -90,4 +91,7 @@ def _alone(state: State) -> Floats:
     two_placed = landmark[candidates.far[state.failed & (candidates.end < 0)]]
     is_single = (candidates.near == 0) | candidates.sighting
     price[is_single & np.isin(landmark[candidates.far], two_placed)] = 0.0
+    tracks = np.flatnonzero((candidates.end < 0) & np.isin(landmark[candidates.far], two_placed))
+    shares = state.failed[tracks] / np.bincount(two_placed)[landmark[candidates.far[tracks]]]
+    price[tracks] = TRACK + (TAG - TRACK) * shares
     return price
