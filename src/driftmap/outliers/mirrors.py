@@ -27,6 +27,7 @@ from driftmap.outliers.structure.trilateration import APART_M, rough_ends
 
 # Solves; and solves times their claims and nodes. Beyond that, a side stays as odometry alone chose it.
 _MOST_SOLVES, _MOST_WORK = 64, 200_000
+_MOST_SHAPES = 16  # Two frames have four pairs of sides for a straight wall, and for any loose tag on it.
 _HOPELESS = 100.0  # In gates: the χ² of a mirror image that no bending of the path would redeem.
 _ROUNDING = 1e-4  # In χ².
 
@@ -40,6 +41,8 @@ def sided(selection: Selection, axles: Sequence[Axle]) -> tuple[Selection, set[C
     sides = _Sides(selection, ends)
     walls = sides.walls()
     sides.try_flips(sorted(ends.keys() - {node for wall in walls for node in wall}))
+    for wall in walls:
+        sides.try_together(wall, axles)
     values = sides.seated(walls)
     return (
         (selection, false)
@@ -92,6 +95,27 @@ class _Sides:
             ):
                 places.append((node, other, ASSUMED_SIGMA_M))
         self._best = replace(self._best, elsewhere=places)
+
+    def try_together(self, wall: dict[int, int], axles: Sequence[Axle]) -> None:
+        """Where the other frame has ranges alone too: puts its landmarks on the sides that suit both."""
+        listed, values = {node for node, *_ in self._best.elsewhere}, self._best.inliers.values
+        if not (unsure := [node for node in wall.values() if node in listed and node in self._ends]):
+            return
+        nodes, minima = np.array([*wall.items()]), []
+        places = np.stack([values[nodes, : self._dim]] * 2, axis=2)
+        for node in (*wall, *unsure):
+            places[nodes == node, 1] = self._mirrored([node])
+        for points in _congruent(places):
+            (start := values.copy())[nodes, : self._dim] = points
+            minima.append(self._linked(start, axles, [wall]))
+        if not (linkage := min(minima, key=_chi2)):
+            return
+        more = linkage.solution.problem.pose_count - self._problem.pose_count
+        found = np.delete(linkage.inliers.values, len(self._problem.keys.poses) + np.arange(more), axis=0)
+        others = [(node, self._mirrored([node], found)[0], ASSUMED_SIGMA_M) for node in unsure]
+        others += [place for place in self._best.elsewhere if place[0] not in unsure]
+        if solved := self._solved(found, self._best.solution.inside):
+            self._best = replace(solved, elsewhere=others)
 
     def seated(self, walls: list[dict[int, int]]) -> Floats:
         """Values with each wall in the other frame's shape."""
@@ -195,6 +219,18 @@ class _Sides:
         start = replace(self._best, inliers=replace(self._best.inliers, values=values))
         found = linked(start, axles, ints(node for wall in walls for pair in wall.items() for node in pair))
         return None if found is start else found
+
+
+def _congruent(places: Floats) -> Floats:
+    """From places by landmark, frame and side: the choices of sides in which the two shapes are most alike."""
+    chosen, misfits = np.empty((1, 0, 2, places.shape[-1])), np.zeros(1)
+    for own in places:
+        options = own[[0, 1], [[0, 0], [0, 1], [1, 0], [1, 1]]]
+        lengths = np.linalg.norm(chosen[:, None] - options[:, None], axis=-1)
+        totals = (misfits[:, None] + (np.diff(lengths) ** 2).sum(axis=(2, 3))).ravel()
+        before, option = np.divmod(best := totals.argsort(kind="stable")[:_MOST_SHAPES], len(options))
+        chosen, misfits = np.concatenate([chosen[before], options[option, None]], axis=1), totals[best]
+    return chosen
 
 
 def _chi2(selection: Selection | None) -> float:

@@ -152,4 +152,29 @@ def on_better_sides(
         if part.is_on_an_arc(best.state):
             apart_m = max(apart_m, 2 * np.abs(part.ranges.value[:, 0]).mean())
         tied |= dict.fromkeys(part.variables.tolist() if apart_m else (), float(apart_m))
+    if not all(part.is_a_landmark for part in parts) and len(parts) > 1 and solves > 0:
+        # A path and the landmarks that place it can only change sides together.
+        other, dim = solved(_all_mirrored(parts, best.state)), parts[0].problem.group.dim
+        for part in parts if 2 * abs(other.cost - best.cost) < _TIE else ():
+            apart_m = np.linalg.norm((other.state - best.state)[part.variables, :dim], axis=1).max()
+            tied = dict.fromkeys(part.variables.tolist() if apart_m > _APART_M else (), float(apart_m)) | tied
+        best = other if other.cost < best.cost - 1e-4 else best
     return best, tied
+
+
+def _all_mirrored(parts: Sequence[Part], state: Floats) -> Floats:
+    """The first landmarks, through the line or plane of the path that places them. The rest follows."""
+    group, own = parts[0].problem.group, np.concatenate([part.variables for part in parts])
+    ends = np.concatenate([x for part in parts for x in (part.ranges.a, part.ranges.b)])
+    fixed, out = state[np.setdiff1d(ends, own), : group.dim], state.copy()
+    spokes = fixed - (middle := fixed.mean(axis=0))
+    normal = np.linalg.eigh(spokes.T @ spokes)[1][:, 0]
+    is_first = True
+    for part in parts:
+        if is_first := is_first and part.is_a_landmark:
+            out[part.variables, : group.dim] -= (
+                2 * normal * ((out[part.variables[0], : group.dim] - middle) @ normal)
+            )
+        else:
+            out = part.minima(out)[0][1]
+    return out

@@ -95,6 +95,9 @@ def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:
 def _by_sightings(state: State, seen: Ints, scale: float) -> Join | None:
     backbone, values, frames = state.backbone, state.solution.values, state.frames
     candidates, group, dim = backbone.candidates, backbone.given.group, backbone.given.group.dim
+    # A landmark that may be at its mirror image would place the path on a guess.
+    unsure = ints(node for spots in backbone.spots for node, *_ in spots.others(backbone.ends, values))
+    seen = seen[~np.isin(backbone.landmark[candidates.far[seen]], unsure)]
     if not len(rough := seen[is_rough(backbone.ends, candidates.end[seen])]):
         return None
     frame = int(np.bincount(frames[candidates.near[rough]]).argmax())

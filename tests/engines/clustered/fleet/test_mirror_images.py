@@ -91,9 +91,9 @@ def test_three_surveyed_beacons_shape_a_level_flight_that_may_be_on_either_side_
     assert_kept(Table({0: renumbered([*log[1:], *surveys])}).rest())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a path and its tags never change sides together"
-)
-def test_two_straight_drives_with_ranges_alone_are_at_the_batch():
-    logs = {0: drive(104, RANGE_ALONE, WALL, poses=200), 1: lost(4, tags=WALL, start=(3.0, -1.0, 0.0))}
-    assert_kept(Table(logs).rest())
+@pytest.mark.parametrize("seed", [1, 4, 6])
+def test_two_straight_drives_with_ranges_alone_are_at_the_batch(seed):
+    first = drive(100 + seed, RANGE_ALONE, WALL, poses=200)
+    assert_kept(table := Table({0: first, 1: lost(seed, tags=WALL, start=(3.0, -1.0, 0.0))}).rest())
+    tags = table.snapshot(0).landmarks
+    assert sigmas(tags.means - [WALL[n] for n in tags.ids], tags.covariances).max() < 3
