@@ -16,7 +16,9 @@ The prices still choose the means. For a *tie*, any other lone sighting, and a t
 
 In 200 mines of each kind, those with a conflict went from 28 to 31 (a false survey), 32 to 38 (a prior), 40 to 43 (a step) and 3 to 7 (a sighting, which there lies anywhere). Runs and moves stayed at 1. CPU did not rise: 70 s for 76.
 
-- We first gave the benefit only to what passes a test. That mended neither prior, since without them their witnesses are hinges.
+- We first gave it at any distance. One junk sighting with a wrong id then blurred two robots' maps by 480 m. A wrong id is seldom that of a tag nearby, so it now takes a gap of under 10 m.
+  A prior that is further off, against one lone sighting, has the data of that junk. It is believed, with a `protection_m` of null.
+- Before that we gave the benefit only to what passes a test. That mended neither prior, since without them their witnesses are hinges.
 - **Two false surveys still lose a true claim in 18 of 200 mines** (19 before). In most of those that we looked at, the answer has fewer mistakes than the truth, so it is that of a twin mine in which it is right.
   In all 18, every tag is within its `protection_m` and 6 sigma.
 

@@ -22,6 +22,7 @@ TAG = 5.35  # It has moved, or a body has misread it. That is too common to put 
 TRACK = 1.0  # Each further one of a tag in two places. It is one event, but no track that passes may go.
 CLOSURE, FOLLOWER = 3.5, 0.5  # The first of each `RUN` in a row, and each of the others.
 RUN_M = 10.0  # Closures between two paths are in a row if both their ends are this near.
+IN_VIEW_M = 10.0  # A wrong id is seldom that of a tag so near.
 TIE = 0.5  # Explanations that are closer than this are both covered. It is odds of 2,000 to 1, or more.
 
 
@@ -57,10 +58,12 @@ def prices(state: State, among: Ints) -> Floats:
 def benefit(state: State, among: Ints, are_tested: Bools | bool) -> float:
     """What those candidates are worth in a tie with an anchor, beyond their prices, if they fit without it.
 
-    Tags are cheap since they often move or are misread. But a misreading lies at another tag's spot, and a
-    moved tag leaves a track, which seldom passes a test. Anything else is as rare as a false anchor.
+    Tags are cheap since they often move or are misread. But a wrong id lies at another tag's spot, or far
+    from its own, and a moved tag's track seldom passes a test. Anything else is as rare as a false anchor.
     """
     tags = among[state.candidates.sighting[among] | (state.candidates.end[among] < 0) & are_tested]
+    gaps = np.subtract(*state.backbone.matched_points(state.solution.values, tags))
+    tags = tags[np.linalg.norm(gaps, axis=1) < IN_VIEW_M]
     tags = tags[~may_be_misread(state.backbone, tags, state.solution.values, state.frames)]
     return float(prices(state, tags).sum() * (ANCHOR / TAG - 1))
 
