@@ -54,6 +54,8 @@ The last would lose a real lift, with 9 true closures beyond it, to 10 scattered
 
 ## Left open
 
+The false priors, the step and the two surveys have [since been mended](silent-ties.md).
+
 Each has an expected failure, in `tests/outliers/test_silent_losses.py`, `test_unnamed_tag_sizes.py` and `tests/formats/test_lone_wrong_ids.py`.
 
 | fault | miss, in sigmas |

@@ -40,5 +40,15 @@ A belief with no such landmark pays for one pass over its claims' ends.
 - Three surveyed beacons in space went to an axle, which took them on mixed sides in 2 of 6 flights. They are a wall, if the ranges bear the surveys out.
 - The audit at first searched with 60 of a part's ranges, and that noise hid the better of two minima 0.2 apart in χ².
 
-**Open.** Two robots that both have ranges alone and drive straight past the same tags miss the batch in about half the seeds. Their frames are joined on whatever sides the first gave its tags, and a path would have to change
-sides with them. Flipping the first robot's tags greedily before a linkage mended at most 1 seed in 10, and was taken out. `test_two_straight_drives_with_ranges_alone_are_at_the_batch` is an expected failure.
+## Two straight drives
+
+Two robots that both had ranges alone missed the batch in 5 of 8 seeds, by up to 8 m. The first gives each tag a side by chance, and the second was placed against that guess.
+Flipping the first robot's tags one by one had mended at most 1 seed in 10.
+
+| change | outcome |
+| --- | --- |
+| no path is placed by tags that may be at their mirror images. A beam search finds the 16 choices of sides in which the two frames' shapes are most alike, and each is linked and solved | all 8 are at the batch, in 2.8 s of CPU for 2.1. The audit called 3 inflated, though their best fit is the mirror image of the truth |
+| the audit also solves from the mirror image of the whole | 6 of 6 fresh seeds keep every promise. Reflecting the second path failed all 6 where it bends, so it is placed afresh: 5 of 6 |
+| where each robot has a prior, the others' ranges choose a tag's side | all 6 drives keep every promise. Before, 5 rejected 69 to 221 true ranges |
+
+**Left.** With tags on both walls the means are at the batch, but all 6 drives are called inflated. In the one that we traced, a barely seen tag on the path's own line has 2.3 times the batch's sigma, and is the only one that no mirror image excuses.

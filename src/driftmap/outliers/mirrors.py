@@ -222,7 +222,7 @@ class _Sides:
 
 
 def _congruent(places: Floats) -> Floats:
-    """From places by landmark, frame and side: the choices of sides in which the two shapes are most alike."""
+    """From places by landmark, frame and side: the choices in which the two shapes are most alike."""
     chosen, misfits = np.empty((1, 0, 2, places.shape[-1])), np.zeros(1)
     for own in places:
         options = own[[0, 1], [[0, 0], [0, 1], [1, 0], [1, 1]]]

@@ -48,6 +48,13 @@ def trilaterated(
     if not len(rough):
         return leaders, []
     seen = singles[is_polar[singles] & np.isin(node[singles], node[rough])]
+    priors, others = singles[ends.rigid[singles] & (ends.anchor[singles] == 0)], seen
+    placings = group.compose(ends.value[priors], group.inverse(poses[node[priors]]))
+    mine_from = dict(zip(body[node[priors]].tolist(), placings, strict=True))
+    others = others[
+        np.isin(body[ends.anchor[others]], [*mine_from]) & np.isin(body[node[others]], [*mine_from])
+    ]
+    others = others[body[ends.anchor[others]] != body[node[others]]]
     seen, holding = seen[body[ends.anchor[seen]] == body[node[seen]]], [leaders[:0]]
     spots = []
     for track in (seen[alike] for alike in batches(node[seen]) if len(alike) > group.dim):
@@ -55,6 +62,10 @@ def trilaterated(
         factors = (problem.claims[claim].factor for claim in problem.end_claim[some].tolist())
         roots = np.array([factor.root for factor in factors if factor])
         points, misfits = _best(group, poses[ends.anchor[some]], problem.end_value[some, : group.dim], roots)
+        if len(points) > 1 and len(theirs := others[node[others] == node[track[0]]]):
+            anchors = ends.anchor[theirs := spread(theirs, _MOST_SIGHTINGS)]
+            views = group.compose(np.array([mine_from[x] for x in body[anchors].tolist()]), poses[anchors])
+            points = _by_fit(ends, theirs, group.between(mine_from[body[node[track[0]]]], views), points)
         if (
             len(agreeing := some[misfits <= np.maximum(np.median(misfits), gate(group.dim, 0.05))])
             > group.dim
@@ -66,6 +77,14 @@ def trilaterated(
                 spots.append(Spots(end, group.to_local(poses[ends.anchor[end]], points)))
     held = np.concatenate(holding)
     return np.append(leaders[~np.isin(node[leaders], node[held])], held), spots
+
+
+def _by_fit(ends: Ends, seen: Ints, poses: Floats, points: Floats) -> Floats:
+    """Places that one path can't tell apart, best first by the sightings of others that priors place."""
+    problem, dim = ends.problem, ends.problem.group.dim
+    ranges_m = np.linalg.norm(points[:, None] - poses[:, :dim], axis=2)
+    misfits = ((ranges_m - problem.end_value[seen, 0]) / ASSUMED_SIGMA_M) ** 2
+    return points[robust_costs(misfits, dim).argsort(kind="stable")]
 
 
 def is_rough(ends: Ends, seen: Ints) -> Bools:

@@ -97,3 +97,10 @@ def test_two_straight_drives_with_ranges_alone_are_at_the_batch(seed):
     assert_kept(table := Table({0: first, 1: lost(seed, tags=WALL, start=(3.0, -1.0, 0.0))}).rest())
     tags = table.snapshot(0).landmarks
     assert sigmas(tags.means - [WALL[n] for n in tags.ids], tags.covariances).max() < 3
+
+
+def test_with_a_prior_on_each_they_tell_the_side_and_lose_no_range():
+    second = drive(10, RANGE_ALONE, WALL, poses=200, start=(3.0, -1.0, 0.0))
+    assert_kept(table := Table({0: drive(110, RANGE_ALONE, WALL, poses=200), 1: second}).rest())
+    answer = table.snapshot(0)
+    assert not len(answer.evidence.rejected) and (answer.landmarks.means[:, 1] < -2).all()
