@@ -17,7 +17,7 @@ from driftmap.audit.streamed.condense import own_problem
 from driftmap.audit.tables import TO_PEERS
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
-from driftmap.model.measurements import Odometry, dimension_of
+from driftmap.model.measurements import Closure, Odometry, dimension_of
 from driftmap.model.ranges import merged, without
 from driftmap.model.source import Truth
 from driftmap.robot.admission import MAX_ID
@@ -106,6 +106,19 @@ def is_revival(fleet: VirtualFleet, before: Snapshot, after: Snapshot) -> bool:
     }
     firsts = [(owner, ranges[0, 0]) for owner, ranges in gains.items() if len(ranges)]
     return bool(firsts) and all(first > fleet.acknowledged[owner] for owner, first in firsts)
+
+
+def lacks_forces(fleet: VirtualFleet, robot: int, forgetful: Collection[int]) -> bool:
+    """Whether it has lost notes and says so, and a closure's other end is away or has lost notes too."""
+    group = next(group for group in groups_of(fleet.up, fleet.live_links()) if robot in group)
+    if robot not in forgetful or "lack the forces" not in fleet.status(robot).reason:
+        return False
+    logs = (
+        (x, islice(fleet.source.measurements(x), n + 1))
+        for x, n in lasts_of(fleet.engine(robot).evidence()).items()
+    )
+    pairs = ({owner, m.peer} for owner, log in logs for m in log if isinstance(m, Closure))
+    return any(x not in group or x in forgetful for pair in pairs if robot in pair for x in pair - {robot})
 
 
 def may_stall(fleet: VirtualFleet, auditor: Auditor, robot: int) -> bool:

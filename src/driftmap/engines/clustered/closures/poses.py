@@ -43,6 +43,9 @@ class Waiting(Generic[T]):
     def __bool__(self) -> bool:
         return bool(self._by_pose)
 
+    def __iter__(self) -> Iterator[T]:
+        return (item for items in self._by_pose.values() for item in items.values())
+
     def holds(self, pose: int) -> bool:
         return pose in self._by_pose
 

@@ -1,0 +1,52 @@
+"""How many other robots' closures pull at each robot's path in a sum.
+
+The force on a pose is only in notes. A robot that has lost some learns from these counts that its poses lack
+one. A term names the pose by a need, which a sum's inner side meets and so drops. In its place that side
+lists, for each robot, the range from 0 that has as many numbers as there were. Ranges that touch are joined,
+so it stays one row.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, HeldSum
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.separators import is_separator
+from driftmap.engines.clustered.wire.sums import Account, Rows, Share
+
+
+def pulls_in(account: Account) -> Counter[int]:
+    """By robot, in a term. A separator sum has at least so many: owners name their own poses too."""
+    needs, owned = _sizes(account.needs.tolist()), _sizes(account.ranges.tolist())
+    return Counter({x: n for x, n in needs.items() if x not in owned}) if len(owned) == 1 else needs - owned
+
+
+def tally_of(held: HeldSum) -> Counter[int]:
+    return _sizes(held.tallies.tolist())
+
+
+def tallied(held: HeldSum, inner: Share, pulls: Counter[int]) -> Share:
+    """What its inner side is to gain, with so many more."""
+    before = tally_of(held) if pulls else pulls
+    rows = [(robot, before[robot], before[robot] + count - 1) for robot, count in sorted(pulls.items())]
+    return inner._replace(account=inner.account._replace(needs=np.array(rows, dtype=np.int64).reshape(-1, 3)))
+
+
+def pulling_at(robot: int, holdings: Holdings, terms: Iterable[Account]) -> Iterator[tuple[Account, int]]:
+    """The believed sums, and those terms, that have such closures: each with how many."""
+    found = [(account, pulls_in(account)) for account in terms]
+    for name, side in holdings.believed():
+        if (held := holdings.sums[name]).sizes[INNER] and side == INNER:
+            found += [(held.shape().share.account, tally)] if (tally := tally_of(held))[robot] else []
+        elif is_separator(held):
+            found.append((held.account(BOUNDARY), pulls_in(held.account(BOUNDARY))))
+    return ((account, pulls[robot]) for account, pulls in found if pulls[robot])
+
+
+def _sizes(rows: Rows) -> Counter[int]:
+    sizes = Counter[int]()
+    for robot, first, last in rows:
+        sizes[robot] += last - first + 1
+    return sizes
