@@ -61,12 +61,9 @@ def dead_past_twins(twins, monkeypatch):
 
 
 BESIDE_A_JOINT = [(5, 10), (8, 13), (9, 14)]
-BOTH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the joint's own pieces hold both twins")
 
 
-@pytest.mark.parametrize(
-    "twins", [(5, 13), (7, 11), (6, 9), *(pytest.param(x, marks=BOTH) for x in BESIDE_A_JOINT)], ids=str
-)
+@pytest.mark.parametrize("twins", [(5, 13), (7, 11), (6, 9), *BESIDE_A_JOINT], ids=str)
 def test_a_dead_robots_term_is_used_though_it_would_fold_its_path_onto_a_twin_tag(twins, monkeypatch):
     table = dead_past_twins(twins, monkeypatch)
     assert table.included(0)[1] == [[0, len(table.logs[1]) - 1]]
