@@ -40,6 +40,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Restarts, and what a belief may depend on](restarts.md)
 - [Taking a term out of a sum](receipts.md)
 - [A pin that only the shorter telling has](rough-pins.md)
+- [A log that ends before what it has shared](short-logs.md)
 - [A joint that would fold a path onto a twin tag](twin-in-a-chain.md)
 - [Two logs under one id](two-logs-of-one-id.md)
 - [Clocks that step](clock-steps.md)

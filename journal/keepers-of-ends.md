@@ -20,8 +20,8 @@ So a robot compares digests again as soon as its ends are back. At first it did 
 
 **Cost,** for 24 robots of `underfold` and 150 s: 31 B of letters for each closure, which is 10 B a robot-second and 1.2% of all bytes on the radio. CPU is within the noise between two runs.
 
-**Limits.** If the peer and the keeper are both absent, no work can find the force (see `limits.md`). The robot then counts its own such closures in `closures_without_force`.
-It can't count a peer's closures to its poses, since only the lost notes knew of them. The closures stay in its evidence, because the map does use them.
+**Limits.** If the peer and the keeper are both absent, no work can find the force (see `limits.md`). The robot then counts such closures in `closures_without_force`: see the end.
+The closures stay in its evidence, because the map does use them.
 After a wipe, each later restart fetches the copies of the lives before the wipe again.
 
 **Tests.** `tests/engines/clustered/fleet/test_kept_ends.py`, and `test_forces_are_found_again_after_lost_notes_though_the_peer_is_dead`, which now has a third robot.
@@ -30,3 +30,23 @@ After a wipe, each later restart fetches the copies of the lives before the wipe
 The first guess was that it lacked its ends, but they were whole and agreed with the peer's. Its lost life had made the pins' conditionals under no forces, from path up to pose 151, and such a conditional
 was never renewed, though the client may never post the rest again. Now a pin whose forces have changed is made again from the log that there is, if its correlation with the log's end is under 0.05. That gives 0.04 mrad.
 A pin nearer to the end still keeps its old conditional, since the lost path may move it more than the forces do.
+It is now [made again once the forces outweigh that](short-logs.md).
+
+## Knowing that a force is missing
+
+With the peer and the keeper away, a robot was 16 mm off and said "settled". Its log tells it of its own closures, but nothing told it of its peers'.
+
+| option | why not |
+| --- | --- |
+| stall after any loss, until it has met every robot that shares a sum with it | One dead robot would stall it for good, though the keeper had given back everything |
+| stall only if forces could matter | One ordinary closure turns a pose by 0.4 mrad a sigma, so they always could |
+| its own state counts its ends | That is sent with each term, so it misses the last 15 s, which are the likeliest to have no copy |
+| sums keep the pose that each closure names | An estimated 10 MB in a shift of 400 robots |
+| **each sum counts, by robot, the closures that pull at it** | Chosen: 81 to 85 B of sums a robot-second, at 16 robots of `underfold` |
+
+The count is in the same increment as the term, so no belief has one without the other. It is a range from 0 in the inner side's list of needs, which was
+always empty, so no format changes. At rest a robot that has lived before compares each sum's count with the ends that it has for that sum's seqs. If any lack, it says
+`stalled`, and how many. In the tests that is exact, for nearly 400 missing and for one. Two closures on one pose go in separate terms, since a term's needs are a set.
+
+Separator sums and flooded terms keep their needs, so they are counted from those. For a separator that is a lower bound: two closures on one pose count once, and could
+hide one that is missing. Sums of earlier releases have no counts. The search excuses this stall only for a robot that has lost notes, and has a closure whose other end is away or has lost notes too.

@@ -22,6 +22,9 @@ known issues, or one of these. The test for being here is that two worlds give a
 | two false surveys that agree, against one true prior | move the path and its tags to the surveys. The data are the same, the surveys are true and the prior is false, which is one mistake for two. `protection_m` is null for every place |
 | ranges alone from a straight or level path | the mirror image of the mine gives the same ranges. [The better fit is given](mirror-images.md), and error bars cover both |
 | a lift with nothing known beyond it | the data are those of a robot that parked out of sight of any tag, in a mine of one level ([false odometry](false-odometry.md)) |
+| a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk | a term or a long piece has a few numbers for each tag, and its lost measurements hundreds. `test_two_worlds_leave_survivors_the_same_map_...` builds two logs, with sensors three times as rough as usual, whose noise differs from one draw's by under two sigmas in all. They put every tag within 0.1 mm, and need the peer's pose over 2 mrad apart. [Where no answer would feel that](short-logs.md), nothing is lost. The status lists the rest as `left_out` |
+| a robot that has lost its notes lacks a closure's force while the peer and the keeper are away | change the peer's noise near the closure so that its pose moves and all that it has shared stays, as above. The robot says `stalled`, and [counts them](keepers-of-ends.md) |
+| a robot that holds nothing but a `start` gives no pose | that measurement is the same in the plane and in space, where a pose has three numbers or seven. The status has no `dimension` |
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
 | two mines with no surveys, no grid and the same spacing of tags | a day in one has the data of a day in the other, so `--from` takes it |
@@ -39,5 +42,4 @@ known issues, or one of these. The test for being here is that two worlds give a
 | case | the argument |
 | --- | --- |
 | wheels that spin unseen, against one prior or survey, or up to four closures from one spot | the data are those of sound wheels and that one false measurement, which is far more common. A stand is covered even then |
-| a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk, inside a raw piece with tags | a term or a piece has a few numbers for each tag, and its lost measurements hundreds. Change their noise so that it stays the same and the pin moves: the inputs are equal, and the closure needs another answer. [Where no answer would feel that](rough-pins.md), two tellings lose nothing. The status has the rest as `left_out` |
 | holders mix a long drive on a running copy, if its `t` has no break and its robot dies | a short one is a limit, above. A grid of marks would show a long one, for a few percent more bytes |

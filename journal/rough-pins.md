@@ -45,7 +45,7 @@ of two pins that are given the same one, the later is restated as given the earl
 For odometry alone that is well conditioned, even where one step of 199 is lost: bent by two sigmas, the pieces are within 0.2 mm and 0.5% of the batch. The rest keeps the checksum of the whole, so other measurements under
 those `seq`s are still noticed. Among tags the first pose's hold fades, and rounding is amplified by its inverse square, so that is not built. A conditional on both ends would serve, but a factor has room for one pose.
 
-Schedule 9103946 meets that open half with one fault: closures name pose 63, in a piece from 60 to 70 whose seqs run to 340, and the log ends at 327.
+Schedule 9103946 meets that open half with one fault: closures name pose 63, in a piece from 60 to 70 whose seqs run to 340, and the log ends at 327. [It has been built since](short-logs.md).
 
 **A pin that nothing names can still be an origin** (schedule 9103922). A robot that had lost its archive held only relics of a peer: one life's terms, and the conditionals of another life, which had
 left the step from pose 15 to 16 raw. Only the conditional *at* such an end says what outdates it, so that of pose 0 stayed, though it knew 16 poses of the path. With no prior held, pose 0 was the

@@ -15,8 +15,9 @@ Tables add, so half of a piece can stay in its chain while the other half goes w
 shares a whole piece's tags with each side. The claims still add up to the same tables, and the judge, which is unchanged, sees one
 id at two places and disputes it. All 2,521 measurements of the test are used.
 
-**Left.** If the two pieces beside one joint hold the twins themselves, the joint is still left out, and a living owner issues it raw.
-That is three of six pairs of twins that we tried, which are expected failures. A second name for the twin would mend them.
+**Where the two pieces hold the twins themselves,** as in three of our six pairs, the joint was still left out. I had expected that to need the second name. But the joint need not
+borrow the whole piece: it takes half of its marginal without the rows that name the twin. The piece less that is still definite, and the claims still add up.
+Each shared tag is tried until the span agrees with its loans. All six pairs now use every measurement, and dispute the twin.
 
 **What failed.** At first the borrowed pieces were only tested against each other in pairs. Three pieces that share one tag each pass that, and
 one path was folded by 31 m. Their sum with the joint is now tested against each.

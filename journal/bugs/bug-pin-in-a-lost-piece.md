@@ -12,4 +12,4 @@ A conditional on the piece's first pose alone would miss how a loop bends the pi
 
 **Fix, for odometry alone.** [The difference is taken after all](../rough-pins.md), with third-order terms and the old checksum.
 
-**Tests.** `test_that_closure_is_used_since_its_pose_is_still_in_the_log`, and among tags `test_a_closure_that_waits_for_lost_path_stalls_every_robot`.
+**Tests.** `test_that_closure_is_used_since_its_pose_is_still_in_the_log`, and among tags `test_short_logs.py`: [such a piece is cut too now](../short-logs.md).
