@@ -55,3 +55,7 @@ def test_with_no_copy_of_any_term_a_short_log_still_gives_honest_poses_and_settl
 
 def test_a_tag_that_hangs_from_one_far_sighting_feels_the_closures_beside_it():
     require_no_violation(CASES[9201537])
+
+
+def test_a_longer_lifes_conditionals_are_kept_though_the_shorter_has_outranked_them():
+    require_no_violation(CASES[61046])

@@ -7,10 +7,11 @@ so it stays one row.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Set
 
 import numpy as np
 
+from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
 from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.separators import is_separator
@@ -34,15 +35,21 @@ def tallied(held: HeldSum, inner: Share, pulls: Counter[int]) -> Share:
     return inner._replace(account=inner.account._replace(needs=np.array(rows, dtype=np.int64).reshape(-1, 3)))
 
 
-def pulling_at(robot: int, holdings: Holdings, terms: Iterable[Account]) -> Iterator[tuple[Account, int]]:
-    """The believed sums, and those terms, that have such closures: each with how many."""
-    found = [(account, pulls_in(account)) for account in terms]
+def unanswered(
+    holdings: Holdings, terms: Iterable[Account], answered: Callable[[], Set[tuple[int, int]]]
+) -> int:
+    """How many in the believed sums, and in those terms, pull at the holder's path and have no end there."""
+    robot, logged = holdings.robot, [(holdings.robot, 0, holdings.logged)]
+    found = [(account, pulls_in(account)) for account in terms if Coverage.of(account.needs).meets(logged)]
     for name, side in holdings.believed():
         if (held := holdings.sums[name]).sizes[INNER] and side == INNER:
             found += [(held.shape().share.account, tally)] if (tally := tally_of(held))[robot] else []
         elif is_separator(held):
             found.append((held.account(BOUNDARY), pulls_in(held.account(BOUNDARY))))
-    return ((account, pulls[robot]) for account, pulls in found if pulls[robot])
+    if not (pulling := [(without_rows(x.ranges, x.rejected), n[robot]) for x, n in found if n[robot]]):
+        return 0
+    ends = np.array([(owner, seq, seq) for owner, seq in answered()], dtype=np.int64).reshape(-1, 3)
+    return sum(max(count - len(ends) + len(without_rows(ends, rows)), 0) for rows, count in pulling)
 
 
 def _sizes(rows: Rows) -> Counter[int]:
