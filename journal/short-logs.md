@@ -13,6 +13,8 @@ tellings to be at fault. It was in none of them. Most were a rule that a robot w
 | 50277: 10 lost | The owner was wiped 0.4 s after its term left. One copy's letter was lost, and the other keeper, who was also the custodian, died later | Whoever got a copy in the last 30 s hands it on when the way to its owner grows by two hops |
 | two of 150 with many trusted closures: 16 and 9 lost | The shorter life's conditionals outranked the longer one's, which were dropped as useless while their term waited | Relic conditionals stay while any of their owner's path is held and unused |
 | 9201537: 14 mm | No second life at all. A tag hung from one sighting at 79 m. Eight closures turned its pose by 0.17 mrad, and a belief had their terms for 15 s before the conditional | A closure that would swing such a tag by 2.5 mm a sigma is promoted, so it comes with its pins |
+| 60426: 11 lost | The owner kept a copy itself. Waiting for its turn took back its word that its log was short, which cancelled every keeper's turn, for ever. I first blamed the loss of sync, and that patch changed nothing | it goes by its log |
+| 60444: a closure never joined | It was agreed, and waited for the peer's path, in a term that a sum overlapped but every belief preferred | any flooded term of the peer's counts |
 | 9104456: no newest pose | The log was one `start`, which has no dimension | [a limit](limits.md) |
 
 **What failed.** Handing copies on when the owner leaves the reach passed 50277 once and failed it after the next change of timing: a robot that has gone
@@ -47,6 +49,8 @@ window's end has faded, which scales the bound, so a sharp closure 60 poses from
 
 The bound had missed one thing, which the test of the far sighting showed at 40 mm: a closure that pulls at a rough pin does not move the pins beside it.
 It now adds what hangs from those, times the share of a sigma by which the closures bend the rough pins.
+
+An unsure pin that ties raw path does not count: with it, 50121 left out ordinary closures, which took nothing off its error of 2 mm a sigma. Nothing bounds that one.
 
 It remains careful. It gives up at a quarter of the promise for one sigma, and for all of one robot's unsure pins together.
 

@@ -59,3 +59,11 @@ def test_a_tag_that_hangs_from_one_far_sighting_feels_the_closures_beside_it():
 
 def test_a_longer_lifes_conditionals_are_kept_though_the_shorter_has_outranked_them():
     require_no_violation(CASES[61046])
+
+
+def test_an_owner_with_a_short_log_floods_the_receipt_that_it_keeps_itself():
+    require_no_violation(CASES[60426])
+
+
+def test_an_agreed_closure_does_not_wait_for_a_peers_path_that_only_the_choice_of_telling_brings():
+    require_no_violation(CASES[60444])
