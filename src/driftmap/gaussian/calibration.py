@@ -24,7 +24,8 @@ class Calibration(NamedTuple):
     errors: Floats
     yaw_sigma: float  # How well that error is known, over how well it is with no evidence.
     variance: float = 1.0  # Of the steps, over the stated.
+    is_sure: bool = False  # Otherwise the errors may well be noise, and count only if other robots have some.
 
     @property
     def is_sound(self) -> bool:
-        return self.variance == 1 and not self.errors.any()
+        return self.variance == 1 and not self.is_sure

@@ -29,6 +29,7 @@ class Gaussian:
     pins: Mapping[PoseKey, Floats] = field(default_factory=dict)
     bias: Floats | None = field(default=None, kw_only=True)  # The part of η that is due to a `Calibration`.
     excess: float = field(default=0.0, kw_only=True)  # η's covariance beyond Λ, in times Λ.
+    is_biased: bool = field(default=False, kw_only=True)  # Its owner is sure of that.
     up: Floats | None = field(default=None, kw_only=True)  # The vertical in that frame, if it has tilts.
 
     @property
@@ -55,7 +56,8 @@ class Gaussian:
             vector[at] += message.vector
             bias[at] += 0.0 if message.bias is None else message.bias
             information[at[:, None], at] += 0.0 if message.information is None else message.information
-        return Gaussian(landmarks, points, information, vector, pins, up=up, bias=bias, excess=excess)
+        plain = Gaussian(landmarks, points, information, vector, pins, up=up)
+        return replace(plain, bias=bias, excess=excess, is_biased=any(m.is_biased for m in messages))
 
     def reciprocal(self) -> "Gaussian":
         """The message that takes this one out of a product."""

@@ -15,6 +15,8 @@ from enum import IntEnum
 
 from driftmap.model.arrays import Floats, Ints
 
+FLAW_COLUMNS = 3
+
 
 class Row(IntEnum):
     """What a row (kind, a, b, c, d) measures. Columns that a kind doesn't use are 0."""
@@ -35,5 +37,6 @@ class Table:
     vector: Floats  # η, (n,)
     pairs: Ints  # (m, 2): where Λ's entries are, as i ≤ j, in lexical order.
     information: Floats  # (m,)
-    # (n, 2): the part of η that is due to the sensors' calibration, and η's variance beyond Λ's diagonal.
+    # (n, FLAW_COLUMNS): the part of η that is due to the sensors' calibration; η's variance beyond Λ's
+    # diagonal; and the part of that diagonal whose owners are sure of their errors.
     flaws: Floats | None = None

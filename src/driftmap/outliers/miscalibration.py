@@ -22,7 +22,7 @@ from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, owners, runs
 from driftmap.gaussian.solution import Marginals, Solution
-from driftmap.gaussian.table import Row
+from driftmap.gaussian.table import FLAW_COLUMNS, Row
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.gating.noise import overall_scale
 
@@ -32,6 +32,7 @@ _PRICE = gate(1, 1e-3)  # In χ², for each kind of error that is not nil.
 # Each robot's unknowns cost three solves. Beyond so many slots, the least strained have none.
 _MOST_SLOTS, _FEWEST_ROBOTS, _MOST_ROBOTS = 100_000, 3, 32
 _SAMPLES = 32
+_COMMON = 0.1  # Where that share of the path is surely biased, the errors that the rest shows count too.
 
 
 @dataclass(frozen=True, eq=False)
@@ -58,10 +59,11 @@ class Covered(Marginals):
 
 
 class Correction(NamedTuple):
-    """What to take out of the claims, besides any bias that they state themselves."""
+    """What to take out of the claims, besides any bias that a factor states."""
 
     offsets: Floats  # By coordinate of the factors.
     stretch: float  # Of the tables' lengths.
+    bias: Floats  # By row of the tables.
 
 
 class _Stated(NamedTuple):
@@ -82,8 +84,13 @@ class Miscalibration:
         self._upper = csr_array((entries, columns, starts), shape=(size, size))
         self._diagonal = tables.diagonal(lineariser.information)
         self._jacobian = lineariser.sparse(solution.jacobian, np.arange(size))
-        stated, (row_bias, row_excess) = _stated(problem, solution.point.d), _of_tables(solution)
-        held = self._diagonal[problem.first_row :]
+        flaws, best, held = _flaws(problem), _calibrations(problem), self._diagonal[problem.first_row :]
+        is_common = flaws[:, 2].sum() > _COMMON * held.sum()
+        is_common |= sum(each.is_sure for each in best.values()) > _COMMON * len(best)
+        flaws[:, 0] *= is_common | (flaws[:, 2] > 0)
+        errors = {robot: each.errors for robot, each in best.items() if is_common or each.is_sure}
+        stated = _stated(problem, solution.point.d, errors)
+        row_bias, row_excess, _ = (np.bincount(lineariser.row_of + 1, x, len(held) + 1)[1:] for x in flaws.T)
         self._excess = np.append(stated.excess, row_excess.clip(0) / np.where(held > 0, held, np.inf))
         known = np.append(stated.known, 0 * held)[:, None]
         bias = self._pull(known)[:, 0] + np.append(stated.bias, row_bias) * self._used
@@ -96,7 +103,9 @@ class Miscalibration:
         information = offsets.T @ pulls - loads[:, :-1].T @ moves[:, :-1]
         scores = moves[:, :-1].T @ (self._jacobian.T @ force) - offsets.T @ force
         means, root = _posterior(information / noise, scores / noise, kinds)
-        self.correction = Correction(stated.known + offsets[: problem.first_row] @ means, means[0] * _STRETCH)
+        self.correction = Correction(
+            stated.known + offsets[: problem.first_row] @ means, means[0] * _STRETCH, flaws[:, 0]
+        )
         self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
         self._stretch = stated.likely[:, 0] / _STRETCH
         # By slot: how far that has moved the solution, and then a root of the covariance of that.
@@ -111,7 +120,8 @@ class Miscalibration:
 
     def stretched(self, share: float) -> Correction:
         """The correction, if every path and sighting were that much too long besides."""
-        return Correction(self.correction.offsets + share * self._stretch, self.correction.stretch + share)
+        offsets, stretch, bias = self.correction
+        return Correction(offsets + share * self._stretch, stretch + share, bias)
 
     @cached_property
     def samples(self) -> Floats:
@@ -165,17 +175,26 @@ def _posterior(information: Floats, scores: Floats, kinds: Ints) -> tuple[Floats
         spreads = cases[best]
 
 
-def _of_tables(solution: Solution) -> Floats:
-    """Each column of their `flaws`, by row of their product."""
-    problem, lineariser = solution.problem, solution.lineariser
-    flaws = np.zeros((len(lineariser.row_of), 2))
+def _flaws(problem: Problem) -> Floats:
+    """By row of the tables."""
+    flaws = np.zeros((problem.row_start[-1], FLAW_COLUMNS))
     for at in np.flatnonzero(problem.is_table).tolist():
         if (table := problem.claims[at].table) and table.flaws is not None:
             flaws[problem.row_start[at] : problem.row_start[at + 1]] = table.flaws
-    return np.array([np.bincount(lineariser.row_of + 1, x, len(lineariser.rows) + 1)[1:] for x in flaws.T])
+    return flaws
 
 
-def _stated(problem: Problem, d: Floats) -> _Stated:
+def _calibrations(problem: Problem) -> dict[int, Calibration]:
+    """By robot, the best informed of those on its raw path. It knew less when it issued its first pieces."""
+    best: dict[int, Calibration] = {}
+    for claim in problem.claims:
+        if (own := claim.calibration) and claim.factor and len(own.errors):
+            robot = claim.factor.anchor[0]
+            best[robot] = min(own, best.get(robot, own), key=lambda each: each.yaw_sigma)
+    return dict(sorted(best.items()))
+
+
+def _stated(problem: Problem, d: Floats, errors: dict[int, Floats]) -> _Stated:
     """Lengths are as believed. Stated ones share their noise with the residuals, which looks like a scale."""
     group, dim, starts = problem.group, problem.group.dim, problem.numbers.coordinate_start
     likely, claim_of = likely_errors(group), owners(starts)
@@ -199,20 +218,18 @@ def _stated(problem: Problem, d: Floats) -> _Stated:
         at = problem.end_coordinate[seen, None] + np.arange(count)
         stretch[at] = problem.end_value[seen, :count] + d[at]
 
-    bias, excess, best = np.zeros(len(robot)), np.zeros(len(is_step)), dict[int, Calibration]()
+    bias, excess = np.zeros(len(robot)), np.zeros(len(is_step))
     given: dict[int, Floats] = {}
     for n, claim in enumerate(problem.claims):
         if (calibration := claim.calibration) and (factor := claim.factor):
-            excess[n], owner = calibration.variance - 1, factor.anchor[0]
+            excess[n] = calibration.variance - 1
             if factor.offsets is not None:
                 given[n] = factor.offsets
             if factor.bias is not None:
                 bias[starts[n] : starts[n + 1]] = factor.bias
-            if len(calibration.errors) and calibration.yaw_sigma <= best.get(owner, calibration).yaw_sigma:
-                best[owner] = calibration  # An owner knew less when it issued its first pieces.
     offsets[runs(starts, ints(given))] = np.concatenate([offsets[:0], *given.values()])
-    robots, errors = ints(sorted(best)), np.array([*(best[x].errors for x in sorted(best)), 0 * likely])
+    robots, sizes = ints(errors), np.array([*errors.values(), 0 * likely])
     which = np.where(np.isin(robot, robots), robots.searchsorted(robot), -1)
-    known = np.einsum("nk,nk->n", offsets, errors[which])
+    known = np.einsum("nk,nk->n", offsets, sizes[which])
     kinds = np.column_stack([stretch * _STRETCH, (offsets * likely)[:, [WHEELS, YAW]]])
     return _Stated(robot, kinds, known, bias, excess[claim_of])

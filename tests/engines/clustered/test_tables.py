@@ -171,7 +171,7 @@ def test_a_pull_in_a_weak_direction_does_not_move_the_layout():
     pairs, information = np.array([[0, 0], [0, 1], [1, 1]]), np.full(3, 2.0**17)
     nominal, vector = np.full(2, 10.0), np.array([64.0, -64.0])
     table = WholeTable(
-        np.arange(3), rows, nominal, vector, np.full(2, 4), pairs, information, np.zeros((2, 2))
+        np.arange(3), rows, nominal, vector, np.full(2, 4), pairs, information, np.zeros((2, 3))
     )
     assert laid_out(table, 2)[0] == pytest.approx([10, 10], abs=0.05)
 

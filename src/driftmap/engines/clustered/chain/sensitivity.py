@@ -81,10 +81,8 @@ class Sensitivity:
 def message_of(elimination: Elimination, calibration: Calibration) -> Gaussian:
     """Its message, with what that calibration has put into it."""
     message, fit = elimination.message(), elimination.fit
-    if calibration.is_sound:
-        return message
     bias = Sensitivity(fit).passed_on(elimination.given())[fit.chain.group.dof :] @ calibration.errors
-    return replace(message, bias=bias, excess=calibration.variance - 1)
+    return replace(message, bias=bias, excess=calibration.variance - 1, is_biased=calibration.is_sure)
 
 
 @kernel

@@ -1,7 +1,7 @@
 """Estimates a robot's calibration from its last few minutes among tags, as a function of its log alone.
 
-Each error is either nil or about as large as is likely. The estimate is the mean over all those cases, each
-by its odds, and nil where that is likelier than not. So a sound sensor's noise is seldom taken for an error.
+Each error is either nil or about as large as is likely. The robot is sure of its errors if the cases with
+any are likelier than the one with none, which a sound sensor's noise seldom makes them.
 journal/calibration.md has the figures.
 """
 
@@ -24,7 +24,7 @@ from driftmap.engines.clustered.chain.sensitivity import Sensitivity
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.screening import screening
 from driftmap.engines.clustered.path.store import Block, Store
-from driftmap.gaussian.calibration import YAW, Calibration, likely_errors
+from driftmap.gaussian.calibration import WHEELS, YAW, Calibration, likely_errors
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
@@ -33,7 +33,7 @@ _SPAN_BLOCKS, _SPANS = 2, 8  # One fit has 400 steps, and an estimate pools 160 
 _REACH = 48  # Spans, within which it looks for those that have tags.
 _FEWEST_STEPS, _MOST_LANDMARKS = 16, 48  # Of one fit.
 # Before any evidence: the odds of any error, and of each one besides. Gravity steadies most roll and pitch.
-_ANY_ODDS, _USUAL_ODDS, _TILT_ODDS, _LAG_ODDS = 0.1, 0.5, 0.01, 1e-4
+_ANY_ODDS, _USUAL_ODDS, _TILT_ODDS, _LAG_ODDS = 0.01, 0.5, 0.01, 1e-4
 _NOTE = b"calibration"
 _VARIANCES = 3.0 ** np.arange(8)  # Of the steps, over the stated: those that are tried.
 _PRICE = gate(1, 1e-3)  # Of any but the first, in χ².
@@ -91,10 +91,11 @@ def _estimate(group: Group, shown: list[_Shown]) -> Calibration:
     scores, covariances = -moments[:-1, -1] * sigmas, np.linalg.inv(information)
     means = np.einsum("nij,nj->ni", covariances, scores)
     odds = ((means * scores).sum(axis=1) - np.linalg.slogdet(information)[1]) / 2 + prior
-    errors, chances = np.average([means, has], axis=1, weights=np.exp(odds - odds.max()))
+    is_sure = bool(np.logaddexp.reduce(odds[1:]) > odds[0])
+    errors = means[np.where(has[:, WHEELS] * has[:, YAW], odds, -np.inf).argmax()]
     variance = _VARIANCES[gains.argmax()] if gains.max() > _PRICE else 1.0
     yaw_sigma = abs(covariances[-1, YAW, YAW]) ** 0.5
-    return Calibration(errors * likely * (chances > 0.5), float(yaw_sigma), float(variance))
+    return Calibration(errors * likely, float(yaw_sigma), float(variance), is_sure)
 
 
 @cache
@@ -178,7 +179,7 @@ def _weighed(fit: Fit) -> _Shown:
         elimination = loose.eliminated(pinned=True)
         _, misfit, volume = _best(chain.group, moments := Sensitivity(loose).moments(elimination))
         pivots = np.append(np.einsum("nii->ni", elimination.tops[..., :dof]), elimination.triangle.diagonal())
-        if moments[-1, -1] < misfit + (volume := volume - 2 * np.log(_ANY_ODDS)):
+        if moments[-1, -1] < misfit + (volume := volume - np.log(_ANY_ODDS)):
             misfit, volume = moments[-1, -1], 0.0
         volume += 2 * np.log(np.abs(pivots[:-1])).sum() + len(chain.steps) * dof * np.log(variance)
         scale = max(misfit / count, 1.0)  # What all measurements share is the belief's `noise_scale`.

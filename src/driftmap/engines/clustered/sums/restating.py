@@ -17,7 +17,7 @@ from driftmap.engines.clustered.wire.tables import NO_INFORMATION, WholeTable, i
 from driftmap.engines.clustered.wire.trees import rows_for
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.message import Gaussian
-from driftmap.gaussian.table import Row
+from driftmap.gaussian.table import FLAW_COLUMNS, Row
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.ranges import ranges_of
@@ -84,7 +84,9 @@ def _table_of(message: Gaussian) -> WholeTable:
     pairs = np.column_stack(np.triu_indices(len(rows)))
     entries = definite(inverse.T @ message.information @ inverse)[tuple(pairs.T)]
     bias = 0 * vector if message.bias is None else inverse.T @ message.bias
-    flaws = np.column_stack([bias, message.excess * entries[pairs[:, 0] == pairs[:, 1]]])
+    flaws = np.column_stack(
+        [bias, np.outer(entries[np.equal(*pairs.T)], [message.excess, message.is_biased])]
+    )
     coarseness = np.full(len(rows), UNROUNDED)
     return WholeTable(message.landmarks, rows, value, vector, coarseness, pairs, entries, flaws)
 
@@ -108,5 +110,5 @@ def _without_information(landmarks: Ints, rows: Ints, value: Floats, vector: Flo
     """Rows whose η is under half a step are left out."""
     kept = np.abs(vector) > [2.0 ** vector_exponent(kind, NO_INFORMATION) / 2 for kind in rows[:, 1].tolist()]
     nominal, none = (value * is_angle(rows[:, 1]))[kept], np.full(kept.sum(), NO_INFORMATION)
-    rest = *WholeTable.empty()[5:7], np.zeros((len(none), 2))
+    rest = *WholeTable.empty()[5:7], np.zeros((len(none), FLAW_COLUMNS))
     return WholeTable(landmarks, rows[kept], nominal, vector[kept], none, *rest)

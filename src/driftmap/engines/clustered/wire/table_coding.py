@@ -1,6 +1,6 @@
 """Codes a table in whole steps, as its surprise to a robot that has an earlier version, or none.
 
-A row is its name, and then its `COARSENESS`, `NOMINAL`, `VECTOR`, `DIAGONAL` and two `FLAWS`. An entry is
+A row is its name, and then its `COARSENESS`, `NOMINAL`, `VECTOR`, `DIAGONAL` and its `FLAWS`. An entry is
 two rows and what Λ has between them. A later version keeps every landmark and row.
 
 Further passes through a tunnel say what the earlier ones said, in proportion, and along a tunnel each
@@ -33,10 +33,11 @@ from driftmap.engines.clustered.wire.tables import (
     nominal_exponent,
     vector_exponent,
 )
-from driftmap.gaussian.table import Row
+from driftmap.gaussian.table import FLAW_COLUMNS, Row
 from driftmap.model.arrays import Floats, Ints
 
-COARSENESS, NOMINAL, VECTOR, DIAGONAL, FLAWS, _, ROW_WIDTH = range(5, 12)
+COARSENESS, NOMINAL, VECTOR, DIAGONAL, FLAWS = range(5, 10)
+ROW_WIDTH = FLAWS + FLAW_COLUMNS
 _COUNT, _ID, _ROW, _FIELD, _SKIP, _TOUCHED = (
     Context[name] for name in ("COUNT", "ID", "ROW", "FIELD", "SKIP", "TOUCHED")
 )
@@ -72,7 +73,7 @@ def code_table(
     gains = _code_diagonals(coder, was, rows, changes, changed)
     entries = _code_entries(coder, was, rows, old_entries, entries, changes, gains)
     _code_vector(coder, was, rows, old_entries, changes, changed, gains)
-    for column in range(2 * (more < 0)):
+    for column in range(FLAW_COLUMNS * (more < 0)):
         _code_flaws(coder, was, rows, changes, changed, gains, column)
     return ids, rows, entries
 
@@ -89,8 +90,12 @@ def _has_flaws(rows: Ints) -> bool:
 def _code_flaws(
     coder: Coder, was: Ints, rows: Ints, changes: Ints, changed: Ints, gains: Floats, column: int
 ) -> None:
-    """What each has gained goes with the root of the Λ gained or, in the second column, with that Λ."""
-    excess = -64.0 * column  # In bits. The second is nearly always nil.
+    """What each has gained goes with the root of the Λ gained or, in the later columns, with that Λ."""
+    excess, has_any = 0.0, False  # The first is in bits.
+    for i in changed:
+        has_any |= rows[i, FLAWS + column] != 0 or was[i, FLAWS + column] != 0
+    if not flag(coder, _TOUCHED, has_any):
+        return
     for i in changed:
         if changes[i] == _INFORMED:
             shift = flaw_exponent(column, was[i, COARSENESS]) - flaw_exponent(column, rows[i, COARSENESS])
@@ -98,8 +103,7 @@ def _code_flaws(
             usual = length_of(gains[i] + 1 if column else sqrt(gains[i] + 1))
             gained = number(coder, _VECTOR + 4, usual + round(excess) - 1, rows[i, FLAWS + column] - guess)
             rows[i, FLAWS + column] = guess + gained
-            if gained or not column:
-                excess += (length_of(gained) + 1 - usual - excess) / (1 if column else 4)
+            excess += (length_of(gained) + 1 - usual - excess) / 4
 
 
 @detail

@@ -31,6 +31,7 @@ from driftmap.engines.clustered.wire.tables import (
     nominal_exponent,
     vector_exponent,
 )
+from driftmap.gaussian.table import FLAW_COLUMNS
 from driftmap.model.arrays import Floats, Ints
 from driftmap.system.compiling import compiled
 
@@ -88,7 +89,7 @@ def counted(
         rows[i, COARSENESS] = coarseness[i]
         rows[i, NOMINAL] = round(ldexp(nominal[i], -nominal_exponent(names[i, 1], coarseness[i])))
         rows[i, VECTOR] = round(ldexp(vector[i], -vector_exponent(names[i, 1], coarseness[i])))
-        for j in range(2 * (coarseness[i] != NO_INFORMATION)):
+        for j in range(FLAW_COLUMNS * (coarseness[i] != NO_INFORMATION)):
             rows[i, FLAWS + j] = round(ldexp(flaws[i, j], -flaw_exponent(j, coarseness[i])))
     for k in range(len(pairs)):
         i, j = pairs[k, 0], pairs[k, 1]
@@ -107,14 +108,14 @@ def uncounted(numbers: Ints, side: int) -> tuple[Ints, Ints, Floats, Floats, Int
     rows, entries = part_of(numbers, 3 * side + 1, ROW_WIDTH), part_of(numbers, 3 * side + 2, 3)
     names, coarseness = np.empty((len(rows), COARSENESS), np.int64), np.empty(len(rows), np.int64)
     nominal, vector, size = np.empty(len(rows)), np.empty(len(rows)), len(entries)
-    flaws = np.empty((len(rows), 2))
+    flaws = np.empty((len(rows), FLAW_COLUMNS))
     for i in range(len(rows)):
         for j in range(COARSENESS):
             names[i, j] = rows[i, j]
         coarseness[i], size = rows[i, COARSENESS], size + (rows[i, COARSENESS] != NO_INFORMATION)
         nominal[i] = _steps(rows[i, NOMINAL], nominal_exponent(rows[i, 1], coarseness[i]))
         vector[i] = _steps(rows[i, VECTOR], vector_exponent(rows[i, 1], coarseness[i]))
-        for j in range(2):
+        for j in range(FLAW_COLUMNS):
             flaws[i, j] = _steps(rows[i, FLAWS + j], flaw_exponent(j, coarseness[i]))
     pairs, information, n, k = np.empty((size, 2), np.int64), np.empty(size), 0, 0
     for i in range(len(rows)):

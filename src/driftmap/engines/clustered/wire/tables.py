@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.gaussian.table import Row, Table
+from driftmap.gaussian.table import FLAW_COLUMNS, Row, Table
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.system.compiling import compiled, compiled_for
 
@@ -31,7 +31,14 @@ class WholeTable(NamedTuple):
     def empty(cls) -> "WholeTable":
         none, nothing = np.empty(0, dtype=np.int64), np.empty(0)
         return cls(
-            none, none.reshape(0, 5), nothing, nothing, none, none.reshape(0, 2), nothing, np.empty((0, 2))
+            none,
+            none.reshape(0, 5),
+            nothing,
+            nothing,
+            none,
+            none.reshape(0, 2),
+            nothing,
+            np.empty((0, FLAW_COLUMNS)),
         )
 
     def times(self, factor: float) -> "WholeTable":
@@ -76,8 +83,8 @@ def vector_exponent(kind: int, coarseness: int) -> int:
 
 @compiled_for("i8(i8, i8)", _nrt=False)
 def flaw_exponent(column: int, coarseness: int) -> int:
-    """Of the steps of a row's flaws: at most a sixteenth of η's sigma, and of its variance."""
-    return 2 * coarseness + 4 if column else coarseness
+    """Of the steps of a row's flaws: at most an eighth of η's sigma, and of its variance."""
+    return 2 * coarseness + 5 if column else coarseness + 1
 
 
 @compiled
@@ -131,10 +138,10 @@ def _added(
         new[i] = count - 1
     kept = kept[:count]
     total, finest, moved = np.zeros(count), coarseness[kept], np.empty(len(rows))
-    all_flaws = np.zeros((count, 2))
+    all_flaws = np.zeros((count, FLAW_COLUMNS))
     for i in range(len(rows)):
         total[new[i]] += vector[i]
-        for j in range(2):
+        for j in range(FLAW_COLUMNS):
             all_flaws[new[i], j] += flaws[i, j]
         finest[new[i]], moved[i] = min(finest[new[i]], coarseness[i]), nominal[i] - nominal[kept[new[i]]]
         if _LENGTH < rows[i, 1] < _SEEN:
