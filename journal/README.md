@@ -30,6 +30,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Closures as two small letters](closure-letters.md)
 - [Closures again: ends that follow pins, on pages](closure-ends.md)
 - [One rule for promotion, and why a closure's term still has no Λ](promotion.md)
+- [Tilts: the vertical as one more landmark, and how inclinometers are judged](tilts.md)
 - [A closure's term needs the peer's path](separator-sums.md)
 - [A keeper for each closure's end](keepers-of-ends.md)
 - [A peer's poses follow those that a pin drags](dragged-closures.md)

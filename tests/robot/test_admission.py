@@ -155,3 +155,30 @@ def test_a_refused_batch_leaves_no_pose_behind():
     with pytest.raises(InputError):
         admit(odometry(1, 0, 1), odometry(2, 1, 5), sighting(3, 6), admitted=admitted)
     assert (admitted.newest_pose, admitted.count_poses(0, 99)) == (0, 1)
+
+
+def tilt(**fields):
+    return {
+        "seq": 1,
+        "t": 0.0,
+        "kind": "tilt",
+        "pose": 0,
+        "value": [0.1, -0.2],
+        "sigma": [0.01, 0.01],
+    } | fields
+
+
+@pytest.mark.parametrize(
+    ("measurements", "cause"),
+    [
+        ([prior(), tilt()], "3D only"),
+        ([tilt(seq=0), prior(seq=1)], "earlier ones are 3D"),
+        ([prior(**POSE_3D), tilt(value=[0, 0, 0], sigma=[1, 1, 1])], "roll and pitch"),
+        ([prior(**POSE_3D), tilt(sigma=None, information=np.eye(3).tolist())], "2 by 2"),
+        ([prior(**POSE_3D), tilt(pose=7)], "unknown pose 7"),
+    ],
+)
+def test_a_tilt_is_two_angles_of_a_known_pose_in_space(measurements, cause):
+    assert admit(prior(**POSE_3D), tilt(sigma=None, information=np.eye(2).tolist())).dimension == 3
+    with pytest.raises(InputError, match=cause):
+        admit(*measurements)

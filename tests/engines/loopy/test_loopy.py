@@ -9,7 +9,7 @@ from driftmap.engines.base import Setup
 from driftmap.engines.loopy import LoopyEngine
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import UnanswerableError
-from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, Survey
+from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, Survey, Tilt
 from driftmap.model.spans import Spans
 
 SIGMA = 0.1
@@ -166,3 +166,19 @@ def test_sigmas_eighteen_orders_apart_leave_every_answer_finite():
     for answer in (engine.landmarks(), engine.poses(0, 40, 1)):
         assert np.isfinite(answer.means).all()
         assert np.isfinite(answer.covariances).all()
+
+
+@pytest.mark.parametrize("has_prior", [True, False])
+def test_tilts_turn_a_pose_in_any_frame_and_tie_none_to_the_mine(has_prior):
+    world, start = World(1, 3), [0.0, 0.0] if has_prior else [0.0, 0.5]
+    level = world.group.identity().tolist()
+    log = [PosePrior(seq=0, t=0.0, pose=0, value=level, sigma=[STIFF] * 6)] * has_prior + [
+        Odometry(seq=1, t=0.0, from_=0, to=1, value=level, sigma=[SIGMA] * 6),
+        Tilt(seq=2, t=0.0, pose=0, value=start, sigma=[10 * STIFF] * 2),
+        Tilt(seq=3, t=0.0, pose=1, value=[0.0, start[1] + 0.2], sigma=[SIGMA] * 2),
+    ]
+    world.engines[0].measure(log, 0.0)
+    world.run()
+    found = world.engines[0].poses(1, 1, 1)
+    assert found.frames == ["mine" if has_prior else "robot:0:0"]
+    assert (world.group.log(found.means[0])[4], found.covariances[0, 4, 4] / SIGMA**2) == exactly(0.1, 0.5)

@@ -11,6 +11,7 @@ from driftmap.geometry import GROUPS
 from driftmap.geometry.vertical import tilt_of
 from driftmap.model.measurements import Odometry, PosePrior, Sighting, Survey, Tilt
 from driftmap.virtual.run import observe
+from tests.engines.clustered import drives
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.rides import Ride
 from tests.engines.clustered.fleet.table import Table, logs_in, renumbered
@@ -96,6 +97,22 @@ def test_tilts_shape_a_local_frame_and_never_tie_it_to_the_mine(tags):
     assert not rejected(table)
 
 
+def test_raw_path_with_tilts_is_summed_once_surveys_place_it():
+    log = tilted(drive(3, 2400), error=lambda pose: np.array([0.0, 0.2]) * (200 <= pose < 260))
+    half = next(m.seq for m in log if m.t > 45)
+    table = Table({0: renumbered(log[:half] + surveys(log[:half], (0, 3, 5)) + log[half:])}).rest()
+    assert table.total("raw_records") < 5
+    assert [m.pose for m in rejected(table)] == [200, 220, 240]
+    table.assert_exact(0.002, 2e-4)
+
+
+def test_tags_in_a_line_and_sharp_tilts_hold_a_path(monkeypatch):
+    monkeypatch.setattr(
+        drives, "tag_at", lambda _, number, spacing_m: np.array([spacing_m * number, 2.0, 1.0])
+    )
+    Table({0: with_prior(tilted(drive(3, 900), every=5, sigma=(0.003, 0.003)))}).rest().assert_exact()
+
+
 def test_a_path_that_is_hinged_on_two_tags_is_held_by_its_tilts():
     first = with_prior(tilted([m for m in drive(3, 900) if not isinstance(m, Sighting) or m.landmark < 6]))
     second = [
@@ -145,10 +162,10 @@ def test_false_tilts_are_rejected(error, has_prior):
 
 
 def test_an_inclinometer_that_is_askew_from_the_start_bends_nothing_and_makes_few_records():
-    log = with_prior(tilted(drive(3, 3000), error=lambda _: np.array([0.0, 0.04])))
+    log = with_prior(tilted(drive(3, 3400), error=lambda _: np.array([0.0, 0.04])))
     table = Table({0: renumbered(log + surveys(log, [16]))}).rest()
     assert rejected(table) == tilts_in(log)
-    assert table.total("pins") < 45
+    assert table.total("pins") < 120
     table.assert_exact()
 
 

@@ -24,7 +24,9 @@ from driftmap.model.ranges import within
 
 _CONTEXT = 600  # Poses on each side.
 _LONGEST_VERDICT = 3000  # Poses for which a belief's verdict stands. It is longer than between two solves.
-_MOST_DOUBTFUL = 16  # Of one candidate. Each is a pin, so any others are rejected.
+# Each doubtful tilt is a pin. So after a robot's first doubts, a candidate has only so many, or one while the
+# judge refuses them. The others are rejected.
+_FIRST_DOUBTFUL, _MOST_DOUBTFUL = 96, 16
 _MAJORITY = 2 / 3
 # How often the sums may put a sound inclinometer in doubt, and how often fail to clear one.
 _STRAIN_ALARM, _RELAPSE = 1e-9, 0.01
@@ -55,9 +57,10 @@ def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> S
     if is_sound and agree.any():
         return replace(screened, settled=settled, rejected=united(screened.rejected, own.seqs[~agree]))
     asked = own.seqs[~_repeats(own) & (agree.any() or is_contested or is_off)]
-    if verdict is False:
+    room = _FIRST_DOUBTFUL - len(issued.doubtful)
+    if verdict is False and room <= 0:
         asked = np.append(asked, own.seqs[agree])[-1:]
-    asked = asked[:: max(-(-len(asked) // _MOST_DOUBTFUL), 1)]
+    asked = asked[:: max(-(-len(asked) // max(room, _MOST_DOUBTFUL)), 1)]
     return replace(
         screened,
         settled=_with(store, issued, view, bare, own[:0]),
@@ -75,10 +78,10 @@ def _is_plain(issued: Issued, seqs: Ints) -> Bools:
 
 
 def _standing(store: Store, issued: Issued, view: PathView, number: int) -> tuple[bool, bool | None]:
-    """Whether none of the tilts before that pose has passed of late; and if so, a belief's verdict."""
+    """Whether none of the issued tilts around that pose has passed; and if so, a belief's verdict."""
 
     def have_failed(first: int, fewest: int) -> bool:
-        seqs = _tilts_of(store, first, number).seqs
+        seqs = _tilts_of(store, first, min(number + _CONTEXT, store.newest)).seqs
         return len(seqs := seqs[issued.has(seqs)]) >= fewest and _is_plain(issued, seqs).sum() < FEWEST
 
     if not have_failed(number - _CONTEXT, 2 * FEWEST):
