@@ -53,6 +53,9 @@ class NoSums:
     def near(self, landmarks, keeps_up=False):
         return None
 
+    def each_near(self, landmarks, keeps_up, fewest):
+        return []
+
 
 class Bench:
     """It is also every robot's `Believed`: a term is in the evidence as soon as it is made."""

@@ -50,15 +50,14 @@ def moved(bench, before):
 
 
 @pytest.fixture
-def known_shape(monkeypatch):
-    """The bench has no sums, so in space every closure would be promoted, and no term would be tested."""
-    monkeypatch.setattr(promotion, "_MOST_STAKE", promotion._MOST_STAKE | {3: 0.4})
+def far_from_priors(monkeypatch):
+    """In space all of the bench's short paths feel their first pose, which would promote their closures."""
+    monkeypatch.setattr(promotion, "_MOST_STAKE", 0.4)
 
 
 @pytest.mark.parametrize(
     ("dim", "poses", "count", "robots"), [(2, 500, 60, 3), (3, 900, 40, 3), (2, 500, 600, 2)]
 )
-@pytest.mark.usefixtures("known_shape")
 def test_terms_and_forces_come_to_the_batch_solution(dim, poses, count, robots):
     bench = Bench(dim, convoy(dim, poses, scattered(count, poses, robots))).run(piece_poses=200)
     batch = batch_of(bench)
@@ -109,7 +108,7 @@ def test_a_closure_beside_a_prior_loads_its_pin():
 
 @pytest.mark.parametrize("dim", [2, 3])
 @pytest.mark.parametrize("blunder", [[0.6, 0], [0, 0.1], [0, np.pi], [4, 0]])
-@pytest.mark.usefixtures("known_shape")
+@pytest.mark.usefixtures("far_from_priors")
 def test_a_false_closure_is_rejected_and_bears_no_force(dim, blunder):
     logs = convoy(dim, POSES, APART)
     group, tangent = Bench(dim, logs).group, np.zeros(3 * dim - 3)

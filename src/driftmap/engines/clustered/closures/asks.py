@@ -18,7 +18,9 @@ from driftmap.model.measurements import Closure
 
 _LARGEST_SIGMA = 1e3
 _NARROWEST = 0.1  # A direction's sigma, in those of the coordinates. A letter then keeps it to about 5%.
-_FAINT = 0.1  # Of the greatest weight that a tag has on a pose.
+# By dimension: how many more tags an ask may name, down to what share of the greatest weight on its pose.
+# A roll is held by tags far off, and each one that is not named costs the force some doubt.
+_MORE_TAGS = {2: (1, 0.1), 3: (6, 0.02)}
 
 
 def values_of(group: Group, closures: Sequence[Closure]) -> Floats:
@@ -67,12 +69,13 @@ def told(group: Group, rows: Rows) -> tuple[Floats, Floats]:
 
 
 def named_tags(free: Window, places: Ints) -> Bools:
-    """For each pose, the tags that hold it most: one more than a frame needs, or two if both matter."""
+    """For each pose, the tags that hold it most: one more than a frame needs, and any more that matter."""
     dim, sigmas = free.group.dim, np.sqrt(free.spreads[places].diagonal(axis1=1, axis2=2))
     gains = (free.gains[places] / sigmas[..., None]).reshape(*sigmas.shape, len(free.landmarks), dim)
     weights = (gains**2).sum(axis=(1, 3))
     ranks = np.argsort(np.argsort(-weights, axis=1), axis=1)
-    return ranks < dim + 1 + (weights > _FAINT**2 * weights.max(axis=1, keepdims=True))
+    more, faint = _MORE_TAGS[dim]
+    return ranks < dim + 1 + more * (weights > faint**2 * weights.max(axis=1, keepdims=True))
 
 
 def _marks(group: Group, closures: Sequence[Closure], values: Floats, logs: Floats) -> list[int]:

@@ -1,16 +1,21 @@
 """Work that waits for own poses to be in a piece, and the windows in which it is then done."""
 
 from collections.abc import Callable, Hashable, Iterator
+from dataclasses import replace
 from typing import Generic, Protocol, TypeVar
 
+import numpy as np
 from sortedcontainers import SortedDict
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.ends import clusters
 from driftmap.engines.clustered.contract import Surroundings
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Ints
 
 T = TypeVar("T")
+_MOST_STRAIN = 4.0  # In gates.
 
 
 class PathReader(Protocol):
@@ -30,8 +35,28 @@ class PathReader(Protocol):
     def levers(self, window: Window) -> dict[int, float]: ...
 
 
+class Sums(Surroundings, Protocol):
+    def each_near(self, landmarks: Ints, keeps_up: bool, fewest: int) -> list[Gaussian]:
+        """As `near`, from every sum that has a frame's worth of them, if there are so many."""
+
+
+def firmed(window: Window, sums: Sums) -> Window:
+    """Fitted with all those sums. One may have only a part of a place, or of its passes."""
+    if not (near := sums.each_near(window.landmarks, len(window.chain.tilts) > 0, 1 + bool(window.near))):
+        return window
+    settled = window.settled.fit.settled(window.first_pinned, near)
+    if not (settled.converged and settled.strain < _MOST_STRAIN * gate(sum(x.points.size for x in near))):
+        return window  # One of them has a tag somewhere else.
+    rows = np.vstack([settled.fit.rows_of(message) for message in near])
+    roots, gaps = rows[:, :-1], rows[:, -1]
+    product = Gaussian(
+        window.landmarks, settled.fit.points, roots.T @ roots, -gaps @ roots, up=settled.fit.up
+    )
+    return replace(window, settled=settled, near=product)
+
+
 class Waiting(Generic[T]):
-    def __init__(self, path: PathReader, surroundings: Surroundings | None) -> None:
+    def __init__(self, path: PathReader, surroundings: Sums | None) -> None:
         self._path, self._surroundings = path, surroundings
         self._by_pose: SortedDict[int, dict[Hashable, T]] = SortedDict()
         self._touched: set[int] = set()
@@ -80,7 +105,10 @@ class Waiting(Generic[T]):
             while poses:
                 window = self._path.window(poses[0], poses[-1], self._surroundings)
                 count = max(1, sum(pose <= window.poses[-1] for pose in poses))
-                yield window, self._pop(poses[:count])
+                yield (
+                    firmed(window, self._surroundings) if self._surroundings else window,
+                    self._pop(poses[:count]),
+                )
                 poses = poses[count:]
 
     def _pop(self, poses: list[int]) -> list[T]:

@@ -5,7 +5,9 @@ and so leaves out a share S of what the map knows of a bend (see `burden`). In t
 is wrong by a *doubt* d, as the shape and the path may still move. Later closures change it by about
 X = x / (1 + 2x), where x is a pose's variance given the tags. The owner knows both ends, and promotes it if
 
-    S max(limit, X²) > limit²      for the map, or if d would move a pose by a fifth of what is promised.
+    S / (1 + x) · max(limit, X² / 2) > limit²
+
+or if d would move a pose by a fifth of what is promised.
 
 S and most of d fall with each pass, so on old ground nothing is promoted for its strength.
 
@@ -36,8 +38,7 @@ from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.model.arrays import Bools, Floats, Ints
 
 MOST_SHARE = 0.01  # See journal/retiring-closures.md, as for the rest.
-# By dimension. In space a tunnel's closures hold one twist, and so err together.
-_MOST_STAKE = {2: 0.07, 3: 0.01}
+_MOST_STAKE = 0.07
 # The turn that counts as y = 1. A hundred metres of raw path may hang from nothing else. A prior has rivals.
 _TURN_RAD, _PRIOR_TURN_RAD = 0.00007, 0.001
 _SWING_M = 0.0025  # How far a sigma of force may swing a tag that hangs from one sighting.
@@ -68,8 +69,8 @@ class Weighed(NamedTuple):
         """With that S and d, and that x at the other end. Whichever end gives more counts."""
         variance = max(self.variance, other_variance)
         give = max(self.give * variance / self.variance if self.variance else 0.0, _LEAST_GIVE)
-        changed = variance / (1 + 2 * variance)
-        return share * max(MOST_SHARE, changed**2) > MOST_SHARE**2 or doubt * give > 1
+        share, changed = share / (1 + self.variance), variance / (1 + 2 * variance)
+        return share * max(MOST_SHARE, changed**2 / 2) > MOST_SHARE**2 or doubt * give > 1
 
 
 class Stakes(NamedTuple):
@@ -108,7 +109,7 @@ class Stakes(NamedTuple):
         doubts, gives = np.sqrt(_largest(np.array([to_come + slack + dragged, moves @ moves.mT])))
         levers = {pose: _SWING_M / far for pose, far in self.path.levers(self.window).items() if far > 0}
         swings = self._at_ends(free, levers)[1] > 1
-        found = swings | (stakes > _MOST_STAKE[free.group.dim]), doubts, gives, yields
+        found = swings | (stakes > _MOST_STAKE), doubts, gives, yields
         return [*map(Weighed, *(x.tolist() for x in found), self._crowds(ties * yields * gives > _TIED))]
 
     def _ties(self, free: Window) -> Floats:
