@@ -77,10 +77,12 @@ def test_a_lone_closure_takes_two_small_letters():
     assert np.flatnonzero(bench.forces(1).any(axis=1)).tolist() == [160]
 
 
-@pytest.mark.parametrize(("dim", "promoted"), [(2, 0), (3, 1)])
-def test_a_closure_that_holds_a_new_tunnel_from_twisting_is_promoted(dim, promoted):
-    bench = Bench(dim, convoy(dim, POSES, [(0, 250, 1, 240)])).settle()
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize(("peer_pose", "promoted"), [(240, 0), (150, 1), (400, 1)])
+def test_a_closure_is_promoted_if_it_holds_a_new_tunnel_from_bending(dim, peer_pose, promoted):
+    bench = Bench(dim, convoy(dim, POSES, [(0, 250, 1, peer_pose)])).settle()
     assert (len(bench.promoted), len(bench.terms)) == (promoted, 1 - promoted)
+    assert (batch_of(bench).errors() < [0.1, 0.1, 0.02]).all()
 
 
 def test_a_lone_closure_at_a_prior_has_a_term_and_a_crowd_there_is_promoted():

@@ -60,9 +60,8 @@ class Drags:
     def _dragging(self, pins: Set[int], believed: Believed) -> Iterator[int]:
         """Those near a closure's term. A promoted closure passes on what drags its other end."""
         for cluster in clusters(((pin, 0) for pin in pins), self._path.number_of):
-            if standing(self._robot, self._ends.around(cluster[0][0], cluster[-1][0]).rows, believed)[
-                1
-            ].any():
+            rows = self._ends.around(cluster[0][0], cluster[-1][0]).rows
+            if standing(self._robot, rows, believed)[1].any():
                 yield from (pin for pin, _ in cluster)
 
     def _renew(
@@ -95,19 +94,24 @@ class Drags:
                 return False
             rows["vectors"][at, Vector.DRAG] = 0
         # A promoted closure's force is in the pins' moves already.
-        rows["vectors"][at, Vector.DRAG] = _drags(rows, pulls, at, np.add(*moved(inside & bears)))
+        rows["vectors"][at, Vector.DRAG] = _drags(rows, pulls, bears, at, np.add(*moved(inside & bears)))
         found = run.cavities()
         if is_felt := bool((found.drifts - before)[bears].max() > _FELT):
             self._ends.store(run, found)
         return is_felt
 
 
-def _drags(rows: Rows, pulls: Bools, at: Ints, places: Floats) -> Floats:
-    """Those with which the cavities and the closures put those ends at those places."""
+def _drags(rows: Rows, pulls: Bools, bears: Bools, at: Ints, places: Floats) -> Floats:
+    """Those with which the closures' forces put those ends at those places.
+
+    A term's force is the one that put them there. Its pull at that place would overshoot wherever closures
+    hold the path better than tags do. A promoted closure has no other force than that pull.
+    """
     matrices, vectors = numbers_of(rows)
-    forces, roots = cavities(matrices, vectors, pulls)[2], matrices[at[pulls[at]], Matrix.HEARD]
+    is_raw = (pulls & ~bears)[at]
+    forces, roots = cavities(matrices, vectors, pulls)[2], matrices[at[is_raw], Matrix.HEARD]
     gaps = vectors[at, Vector.GAP] + vectors[at, Vector.HEARD] - places
-    forces[at[pulls[at]]] = np.linalg.solve(roots @ roots.mT, gaps[pulls[at]])
+    forces[at[is_raw]] = np.linalg.solve(roots @ roots.mT, gaps[is_raw])
     # A very loose message from very far off is a plain force.
     matrices[:, Matrix.HEARD], vectors[:] = _LOOSE * np.eye(matrices.shape[-1]), 0
     vectors[:, Vector.GAP] = _LOOSE**2 * forces
