@@ -67,3 +67,15 @@ def test_an_owner_with_a_short_log_floods_the_receipt_that_it_keeps_itself():
 
 def test_an_agreed_closure_does_not_wait_for_a_peers_path_that_only_the_choice_of_telling_brings():
     require_no_violation(CASES[60444])
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="a sharp closure near an old disk's end is listed as left out"
+)
+def test_a_tight_closure_six_poses_from_the_end_of_an_old_disk_is_used():
+    require_no_violation(CASES[9303494])
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a protection_m of 1.8 mm is 1.1 mm under the audit's")
+def test_protection_is_stated_in_full_near_the_end_of_an_old_disk():
+    require_no_violation(CASES[60311])
