@@ -20,7 +20,7 @@ are loose on each other (an untagged stretch, lost odometry), so none of those n
 **Wrong guess: 12 mrad,** chosen with room for blind ends. They needed none. It let in parts of DLR, whose noise is not as stated,
 and the map was 0.5 m off. At 7 mrad (in 3D, the RMS of the three axes) DLR is 0.06 mm off.
 
-A piece that fails is raw as a whole. Summing its tight part would save a few hundred bytes, and make short pieces.
+Sigmas are now taken [against the nearest tags](fast-path.md), and raw path [retires](retiring-path.md). A piece that fails is raw as a whole. Summing its tight part would save a few hundred bytes, and make short pieces.
 
 **The neighbourhood is not enough.** Path at the portal of `straight` is stiff, but 2.4 km hangs from it: summed there, it moved the
 far end by 23 mm, against 4 mm when raw. So most of the whole map must be stiff too. A robot that has heard of no other yet

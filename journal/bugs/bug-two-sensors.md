@@ -32,7 +32,7 @@ The second row was a find of its own. Its dead end of 500 m was 10.4 mm off, and
   and 1.3 with any share from 0.002 to 0.0035.
 
 **Cost.** 3 ms of CPU for each piece in the plane and 7 ms in space, once in 15 s; 15 and 45 ms more for one near the limit. This mine sends 1.5 times the bytes, and the second as many as before.
-What stays raw grows with the shift.
+Raw pieces are [tried again](../retiring-path.md) as sums come to know their tags, and space now allows [twice the share](../fast-path.md).
 
 **Left.** A tree that never parts neighbours would let such path be summed. Joints are not tried. The worst that we met was 0.02 sigma off, or 1.4 mm, and a trial would have passed it.
 

@@ -68,3 +68,21 @@ def test_closures_on_that_path_stay_in_use():
     assert raw_pieces(table, 0)
     table.rest().assert_exact()
     assert not raw_pieces(table, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/untagged-stretches.md")
+def test_old_passes_through_an_untagged_tunnel_retire():
+    mine = {"mine.length_m": 120, "mine.tunnel_m": 40, "tags.untagged": 0.5, "rates.speed_m_s": 4}
+    table = Table(demo(2, **mine, **{"duration_s": 120, "rates.poses_per_s": 5}))
+    table.run_until(60.0)
+    if not (early := raw_pieces(table, 0)):
+        pytest.fail("no robot has been there")
+    assert raw_pieces(table.rest(), 0) < 1.25 * early
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its owner can sum raw path")
+def test_a_dead_robots_raw_path_is_summed_once_its_ground_is_known():
+    table = Table({0: drive(2, 300, step_m=STEP_M), 1: with_late_prior(2, drive(2, 1500, 1, STEP_M), 0)})
+    table.run_until(19.0)
+    table.kill(0)
+    assert not raw_pieces(table.rest(), 1)
