@@ -32,6 +32,7 @@ _PRICE = gate(1, 1e-3)  # In χ², for each kind of error that is not nil.
 # Each robot's unknowns cost three solves. Beyond so many slots, the least strained have none.
 _MOST_SLOTS, _FEWEST_ROBOTS, _MOST_ROBOTS = 100_000, 3, 32
 _SAMPLES = 32
+_UNSURE = 1.1**2  # On Σ, where errors are common. It is for the owners' own errors in estimating them.
 _COMMON = 0.1  # Where that share of the path is surely biased, the errors that the rest shows count too.
 
 
@@ -40,18 +41,20 @@ class Covered(Marginals):
     """Σ + D Dᵀ by node."""
 
     columns: Floats  # D, by slot.
+    margin: float  # On Σ.
 
     def joint(self, nodes: Ints) -> Floats:
         plain = super().joint(nodes)
         moves = self.columns[self.slots(nodes.ravel())].reshape(*plain.shape[:2], self.columns.shape[1])
-        return plain + moves @ moves.mT
+        return self.margin * plain + moves @ moves.mT
 
     def of_landmarks(self, nodes: Ints) -> Floats:
-        return super().of_landmarks(nodes) + self._moves[nodes] @ self._moves[nodes].mT
+        return self.margin * super().of_landmarks(nodes) + self._moves[nodes] @ self._moves[nodes].mT
 
     def of_gaps(self, one: Ints, other: Ints) -> Floats:
         moves = self._moves[one] - self._moves[other]
-        return Marginals(self.group, self.pose_count, self.sigma).of_gaps(one, other) + moves @ moves.mT
+        plain = Marginals(self.group, self.pose_count, self.sigma).of_gaps(one, other)
+        return self.margin * plain + moves @ moves.mT
 
     @cached_property
     def _moves(self) -> Floats:
@@ -87,25 +90,31 @@ class Miscalibration:
         flaws, best, held = _flaws(problem), _calibrations(problem), self._diagonal[problem.first_row :]
         is_common = flaws[:, 2].sum() > _COMMON * held.sum()
         is_common |= sum(each.is_sure for each in best.values()) > _COMMON * len(best)
+        self._margin = _UNSURE if is_common else 1.0
         flaws[:, 0] *= is_common | (flaws[:, 2] > 0)
         errors = {robot: each.errors for robot, each in best.items() if is_common or each.is_sure}
         stated = _stated(problem, solution.point.d, errors)
         row_bias, row_excess, _ = (np.bincount(lineariser.row_of + 1, x, len(held) + 1)[1:] for x in flaws.T)
         self._excess = np.append(stated.excess, row_excess.clip(0) / np.where(held > 0, held, np.inf))
-        known = np.append(stated.known, 0 * held)[:, None]
-        bias = self._pull(known)[:, 0] + np.append(stated.bias, row_bias) * self._used
+        first, (starts, columns, entries) = problem.first_row, problem.factor_information
+        of_factors = csr_array((entries * self._used[columns], columns, starts), shape=(first, first))
+        bias = np.append(of_factors @ stated.known + stated.bias, row_bias) * self._used
         force = solution.point.force * self._used + bias
 
-        offsets, kinds = self._unknowns(stated, force)
-        pulls = self._pull(offsets)
-        loads = self._jacobian.T @ np.column_stack([pulls, bias])
+        # Only the first unknown, the fleet's stretch, has any offsets in the tables.
+        offsets, kinds = _unknowns(stated, of_factors, force[:first], _MOST_SLOTS // self._jacobian.shape[1])
+        is_length = np.isin(lineariser.rows[:, 0], (Row.LENGTH, Row.SEEN))
+        lengths = np.append(np.zeros(first), lineariser.row_values(solution.point) * is_length * _STRETCH)
+        pulls, of_tables = of_factors @ offsets, self._pull(lengths[:, None])[:, 0]
+        loads = np.column_stack([self._jacobian[:first].T @ pulls, self._jacobian.T @ bias])
+        loads[:, 0] += self._jacobian.T @ of_tables
         moves = solution.sigma.times(loads)
-        information = offsets.T @ pulls - loads[:, :-1].T @ moves[:, :-1]
-        scores = moves[:, :-1].T @ (self._jacobian.T @ force) - offsets.T @ force
+        information = offsets.T @ pulls - (loads.T @ moves)[:-1, :-1]
+        scores = (self._jacobian.T @ force @ moves)[:-1] - force[:first] @ offsets
+        information[0, 0] += lengths @ of_tables
+        scores[0] -= lengths @ force
         means, root = _posterior(information / noise, scores / noise, kinds)
-        self.correction = Correction(
-            stated.known + offsets[: problem.first_row] @ means, means[0] * _STRETCH, flaws[:, 0]
-        )
+        self.correction = Correction(stated.known + offsets @ means, means[0] * _STRETCH, flaws[:, 0])
         self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
         self._stretch = stated.likely[:, 0] / _STRETCH
         # By slot: how far that has moved the solution, and then a root of the covariance of that.
@@ -116,7 +125,9 @@ class Miscalibration:
         plain, columns = self._solution.marginals, np.hstack([self.moves / noise_scale, self.samples])
         if not (is_used := columns.any(axis=0)).any():
             return plain
-        return Covered(plain.group, plain.pose_count, plain.sigma, columns.compress(is_used, axis=1))
+        return Covered(
+            plain.group, plain.pose_count, plain.sigma, columns.compress(is_used, axis=1), self._margin
+        )
 
     def stretched(self, share: float) -> Correction:
         """The correction, if every path and sighting were that much too long besides."""
@@ -137,24 +148,18 @@ class Miscalibration:
         offsets, used = offsets * self._used[:, None], self._used[:, None]
         return (self._upper @ offsets + self._upper.T @ offsets - self._diagonal[:, None] * offsets) * used
 
-    def _unknowns(self, stated: _Stated, force: Floats) -> tuple[Floats, Ints]:
-        """Their offsets and their kinds. The fleet's come first."""
-        lineariser, first, own = self._solution.lineariser, len(stated.robot), stated.likely
-        is_length = np.isin(lineariser.rows[:, 0], (Row.LENGTH, Row.SEEN))
-        lengths = lineariser.row_values(self._solution.point) * is_length * _STRETCH
-        shared = np.vstack([own, np.outer(lengths, np.eye(_KINDS)[0])])
-        robots, label = np.unique(stated.robot, return_inverse=True)
-        strain, weight = (
-            np.array([np.bincount(label, column, len(robots)) for column in (own * x).T])
-            for x in (force[:first, None], self._pull(shared)[:first])
-        )
-        has_path, most = weight[-1] > 0, _MOST_SLOTS // self._jacobian.shape[1]
-        order = np.argsort(-(strain**2 / (1 + weight)).sum(axis=0), kind="stable")
-        chosen = order[has_path[order]][: np.clip(most, _FEWEST_ROBOTS, _MOST_ROBOTS)]
-        offsets = np.zeros((len(shared), 1 + len(chosen), _KINDS))
-        offsets[:, 0], offsets[:first, 1:] = shared, own[:, None] * (label[:, None] == chosen)[..., None]
-        kinds = np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS)
-        return offsets.reshape(len(shared), len(kinds)), kinds
+
+def _unknowns(stated: _Stated, information: csr_array, force: Floats, most: int) -> tuple[Floats, Ints]:
+    """Their offsets in the factors, and their kinds. The fleet's come first."""
+    own, (robots, label) = stated.likely, np.unique(stated.robot, return_inverse=True)
+    strain, weight = (
+        np.array([np.bincount(label, column, len(robots)) for column in (own * x).T])
+        for x in (force[:, None], information @ own)
+    )
+    order = np.argsort(-(strain**2 / (1 + weight)).sum(axis=0), kind="stable")
+    chosen = order[weight[-1, order] > 0][: np.clip(most, _FEWEST_ROBOTS, _MOST_ROBOTS)]
+    offsets = np.hstack([own, *(own * (label == each)[:, None] for each in chosen.tolist())])
+    return offsets, np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS)
 
 
 def _posterior(information: Floats, scores: Floats, kinds: Ints) -> tuple[Floats, Floats]:

@@ -24,7 +24,7 @@ class Sensitivity:
     fit: Fit
 
     @cached_property
-    def _moves(self) -> Floats:
+    def moves(self) -> Floats:
         """As fitted. Measured ones share their noise with the residuals, which would look like a scale."""
         return self.fit.chain.group.difference(self.fit.poses[:-1], self.fit.poses[1:])
 
@@ -33,7 +33,7 @@ class Sensitivity:
         roots, dim = self.fit.chain.steps.roots, self.fit.chain.group.dim
         turns = np.eye(roots.shape[1] - dim)
         errors = np.zeros((*roots.shape[:2], len(turns) + 2))
-        errors[:, :dim, WHEELS] = self._moves[:, :dim]
+        errors[:, :dim, WHEELS] = self.moves[:, :dim]
         errors[:, dim:, GYRO] = turns / np.abs(np.einsum("nii->ni", roots))[:, dim:, None]
         return errors
 
@@ -42,7 +42,7 @@ class Sensitivity:
         fit, chain = self.fit, self.fit.chain
         slopes = chain.steps.roots @ self._step_errors
         rows = fit.step_rows, fit.sighting_rows, chain.seen_from, chain.tracks
-        return _loads(*rows, len(fit.points), slopes, np.ascontiguousarray(self._moves))
+        return _loads(*rows, len(fit.points), slopes, np.ascontiguousarray(self.moves))
 
     def shifts(self, given: Given, errors: Floats) -> Floats:
         """How far those errors move each pose, while all that is given stays."""

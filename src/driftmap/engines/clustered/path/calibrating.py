@@ -24,9 +24,10 @@ from driftmap.engines.clustered.chain.sensitivity import Sensitivity
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.screening import screening
 from driftmap.engines.clustered.path.store import Block, Store
-from driftmap.gaussian.calibration import WHEELS, YAW, Calibration, likely_errors
+from driftmap.gaussian.calibration import LAG, WHEELS, YAW, Calibration, likely_errors
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
+from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
 
 _SPAN_BLOCKS, _SPANS = 2, 8  # One fit has 400 steps, and an estimate pools 160 s at 20 poses a second.
@@ -34,6 +35,7 @@ _REACH = 48  # Spans, within which it looks for those that have tags.
 _FEWEST_STEPS, _MOST_LANDMARKS = 16, 48  # Of one fit.
 # Before any evidence: the odds of any error, and of each one besides. Gravity steadies most roll and pitch.
 _ANY_ODDS, _USUAL_ODDS, _TILT_ODDS, _LAG_ODDS = 0.01, 0.5, 0.01, 1e-4
+_CHANGE_SIGMAS = 8.0  # Of a step.
 _NOTE = b"calibration"
 _VARIANCES = 3.0 ** np.arange(8)  # Of the steps, over the stated: those that are tried.
 _PRICE = gate(1, 1e-3)  # Of any but the first, in χ².
@@ -160,13 +162,17 @@ def _shown_by(chain: Chain) -> _Shown | None:
         return None
     if gains.max() > _FAULT:  # Noise is everywhere, and a fault in one place.
         least = min(_weighed(fit.restricted(half)).gains.max() for half in _halves(chain))
-        return _Shown(moments, gains) if least > gains.max() / 32 else None
-    if gains.max() < _PRICE / 2 and not screening.is_quiet(fit):
+        if least < gains.max() / 32:
+            return None
+    if not screening.is_quiet(fit):
         errors, misfit, _ = _best(chain.group, Sensitivity(fit).moments(fit.eliminated(pinned=True)))
         scale = max(misfit / count, 1.0)
-        mended = _loosened(Sensitivity(fit).corrected(errors), scale, scale)
+        mended = _loosened(Sensitivity(fit).corrected(errors), scale * _VARIANCES[gains.argmax()], scale)
         if not screening.is_quiet(replace(fit, chain=mended).settled(pinned=True).fit):
             return None
+    # At a steady speed only noise would speak of a lag, and falsely if it is not as stated.
+    if np.ptp(times(chain.steps.roots, Sensitivity(fit).moves), axis=0).max() < _CHANGE_SIGMAS:
+        moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
     return _Shown(moments, gains)
 
 
