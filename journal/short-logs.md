@@ -57,4 +57,7 @@ It remains careful. It gives up at a quarter of the promise for one sigma, and f
 **Cost** of the promotion, the handing on and the [tallies](keepers-of-ends.md) together, for 16 robots of `underfold` and 120 s, one run each: 1,047 to 1,063 B a
 robot-second, 114 raw records in both, and 33.9 to 35.3 s of CPU on busy cores.
 
+**Left.** With all of this, 2 of 300 fresh aimed schedules from 60600 still fail, as many as before: in 60725 a pose is 12.5 mm off, and 60744 loses 162 measurements.
+Each cause that we mended was one schedule in a few hundred, so 300 are too few to show a gain.
+
 **Tests.** `fleet/test_short_logs.py`, `fleet/test_far_sightings.py` and `test_remainder.py` under `tests/engines/clustered/`, and `tests/virtual/test_second_lives.py`.

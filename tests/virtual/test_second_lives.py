@@ -79,3 +79,9 @@ def test_a_tight_closure_six_poses_from_the_end_of_an_old_disk_is_used():
 @pytest.mark.xfail(raises=AssertionError, reason="a protection_m of 1.8 mm is 1.1 mm under the audit's")
 def test_protection_is_stated_in_full_near_the_end_of_an_old_disk():
     require_no_violation(CASES[60311])
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="in 60725 a pose is 12 mm off, and 60744 loses path")
+@pytest.mark.parametrize("seed", [60725, 60744])
+def test_second_lives_that_the_aimed_search_still_fails(seed):
+    require_no_violation(CASES[seed])
