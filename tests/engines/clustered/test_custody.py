@@ -249,3 +249,19 @@ def test_a_closures_term_needs_its_owners_path_even_if_no_sum_has_that_any_more(
     term = tunnel.term(50, 50, force, needs=[(0, 49), (1, 7)])
     robot.delivery.add_closures([(49, term)], Company((0, 1), {0: 0}, {}, True), backlog=-1)
     assert robot.delivery.pending[50].term.share.account.needs.tolist() == [[0, 49, 49], [1, 7, 7]]
+
+
+def test_a_boundary_ends_once_all_that_it_needs_is_in_its_own_sum():
+    fleet = Fleet(1, seed=0, loss=0.0)
+    [robot], had_boundary = fleet.robots, False
+    for lap in range(12):
+        robot.at = 0
+        fleet.run(32, driving=True)
+        had_boundary |= any(held.sizes[1] for held in robot.holdings.sums.values())
+        if lap < 2:
+            robot.start()
+    fleet.run(5, driving=False)
+    fleet.require_everything_once()
+    [held] = robot.holdings.sums.values()
+    assert had_boundary
+    assert [len(held.account(side).ranges) + len(held.account(side).needs) for side in (0, 1)] == [1, 0]
