@@ -8,6 +8,7 @@ from typing import BinaryIO, NamedTuple, Protocol
 from driftmap.exchange import Archive, MemoryArchive
 from driftmap.exchange.storage.sums import Difference
 from driftmap.robot.errors import DiskFullError
+from driftmap.system.history import HISTORY
 
 
 class Entry(NamedTuple):
@@ -49,7 +50,12 @@ class Disk(Protocol):
     def entries(self, first_seq: int) -> Iterator[Entry]:
         """The log in order, from the entry that holds this `seq`. Raises `DamagedLogError`."""
 
-    def notes(self) -> dict[bytes, bytes]: ...
+    def notes(self, with_history: bool = True) -> dict[bytes, bytes]: ...
+
+    def note(self, key: bytes) -> bytes | None:
+        """This and the next make it a `History`."""
+
+    def note_keys(self, prefix: bytes) -> list[bytes]: ...
 
     def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> bool:
         """Sets or deletes notes, all or none. If it returns False, give them again along with the next."""
@@ -120,8 +126,14 @@ class MemoryDisk:
         start = bisect_left(self.log, first_seq, key=lambda entry: entry.last)
         return (self.log[i] for i in range(start, len(self.log)))
 
-    def notes(self) -> dict[bytes, bytes]:
-        return dict(self._notes)
+    def notes(self, with_history: bool = True) -> dict[bytes, bytes]:
+        return {key: note for key, note in self._notes.items() if with_history or not key.startswith(HISTORY)}
+
+    def note(self, key: bytes) -> bytes | None:
+        return self._notes.get(key)
+
+    def note_keys(self, prefix: bytes) -> list[bytes]:
+        return sorted(key for key in self._notes if key.startswith(prefix))
 
     def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> bool:
         if self.full:

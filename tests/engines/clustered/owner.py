@@ -13,6 +13,7 @@ from driftmap.geometry import GROUPS
 from driftmap.model.measurements import PosePrior
 from driftmap.model.messages import Record
 from driftmap.model.ranges import merged
+from driftmap.system.history import Amended
 from tests.engines.clustered.drives import evaluated
 
 NO_RANGES = np.empty((0, 2), dtype=np.int64)
@@ -61,7 +62,13 @@ class Owner:
 
     def restart(self, keeps_notes=True):
         self.notes = self.notes if keeps_notes else {}
-        self.path = Path(self.group, self.robot, lambda a, b: self.log[a : b + 1], dict(self.notes))
+        self.path = Path(
+            self.group,
+            self.robot,
+            lambda a, b: self.log[a : b + 1],
+            dict(self.notes),
+            history=Amended(dict(self.notes)),
+        )
         self.path.absorb(self.records)
         covers = [term.cover for term in self.terms]
         self.summed = merged(np.concatenate([NO_RANGES, *(cover.ranges for cover in covers)]))

@@ -14,6 +14,7 @@ from driftmap.geometry import GROUPS
 from driftmap.geometry.group import times
 from driftmap.model.beliefs import Estimates
 from driftmap.model.measurements import Closure, PosePrior, Sighting, Survey
+from driftmap.system.history import Amended
 from tests.engines.clustered.drives import chain_of, drive, evaluated, tag_at
 
 
@@ -104,6 +105,7 @@ class Bench:
             lambda first, last: log[first : last + 1],
             self.paths[robot],
             self.surroundings,
+            history=Amended(self.notes[robot]),
         )
         if notes == {}:
             self.waiting[robot] = [m for m in log[::-1] if isinstance(m, Closure)]

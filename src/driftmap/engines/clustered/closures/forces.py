@@ -1,6 +1,7 @@
 """The forces on a robot's own poses: a function of the messages that it keeps, and of the evidence."""
 
-from typing import NamedTuple
+from collections.abc import Callable
+from typing import BinaryIO, NamedTuple
 
 import numpy as np
 
@@ -17,6 +18,7 @@ from driftmap.engines.clustered.closures.ends import (
 from driftmap.engines.clustered.contract import Standing
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.system.shelf import Shelf
 
 _BLOCK_POSES = 4 * PAGE_POSES  # Solved together, so that a force doesn't depend on the range asked for.
 _NO_PAIRS = np.empty((0, 2), dtype=np.int64)
@@ -64,22 +66,31 @@ def are_felt(robot: int, rows: Rows, found: Cavities, believed: Standing) -> Boo
 
 
 class Solved(NamedTuple):
-    """A block's forces. They last until its pages change, or the standing of an end that has no term."""
+    """What a block's forces last as long as: its pages, and the standing of the ends that have no term."""
 
     pages: tuple[int, int]  # The first and last that bore on them.
     changes: list[int]
     termless: Rows
     are_raw: Bools
     bearing: Ints  # The owner and seq of each closure that bore on them.
-    loads: tuple[Ints, Floats, Floats]
 
 
 class SolvedBlocks:
     """A cache by block. It is emptied when a closure that bore on any of them leaves the evidence."""
 
-    def __init__(self) -> None:
+    def __init__(self, open_scratch: Callable[[], BinaryIO]) -> None:
         self.blocks: dict[int, Solved] = {}
+        self._loads = Shelf(open_scratch, must_keep=True)
         self._setbacks: dict[int, int] = {}  # By the owners of those closures, as of the last check.
+
+    def keep(self, block: int, poses: Ints, forces: Floats, stiffness: Floats) -> None:
+        self._loads.put(block, poses.tobytes() + forces.tobytes() + stiffness.tobytes())
+
+    def loads(self, block: int, dof: int) -> tuple[Ints, Floats, Floats]:
+        flat = np.frombuffer(self._loads.get(block))
+        count = len(flat) // (1 + dof + dof * dof)
+        forces, stiffness = flat[count : count * (1 + dof)], flat[count * (1 + dof) :]
+        return flat[:count].view(np.int64), forces.reshape(-1, dof), stiffness.reshape(-1, dof, dof)
 
     def rely_on(self, owners: Ints, believed: Standing) -> None:
         for owner in set(owners.tolist()) - self._setbacks.keys():
@@ -130,8 +141,8 @@ class EndForces:
         if block not in self._blocks:
             old = self._solved.blocks.get(block)
             if not old or old.changes != self._ends.changes(*old.pages) or self._has_changed(old):
-                old = self._solved.blocks[block] = self._solve(block)
-            self._blocks[block] = old.loads
+                self._solved.blocks[block] = self._solve(block)
+            self._blocks[block] = self._solved.loads(block, self._group.dof)
         return self._blocks[block]
 
     def _has_changed(self, old: Solved) -> bool:
@@ -153,11 +164,11 @@ class EndForces:
         np.add.at(stiffness, which, roots.mT @ roots)
         bearing = np.column_stack([np.where(rows["owned"], self._robot, rows["peer"]), rows["seq"]])[bears]
         self._solved.rely_on(bearing[:, 0], self._believed)
+        self._solved.keep(block, poses, totals, stiffness)
         return Solved(
             pages,
             self._ends.changes(*pages),
             rows[termless := rows["heard"] & ~bears],
             pulls[termless],
             bearing,
-            (poses, totals, stiffness),
         )

@@ -8,12 +8,11 @@ that hears of a new life offers what it has, and returns the copies that those n
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, MutableMapping
+from collections.abc import Iterator, Mapping, MutableMapping
 from heapq import nsmallest
-from itertools import count
 from math import inf
 from struct import Struct
-from typing import BinaryIO, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -26,10 +25,10 @@ from driftmap.engines.clustered.contract import Believed
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Copy, Reply, Restated, Says
 from driftmap.geometry import Group
-from driftmap.system.shelf import Shelf
+from driftmap.system.history import HISTORY, Appender, History
 
-_NUMBERS_NOTE, _KEPT_NOTE = b"cn", b"ck"
-_BATCH = Struct(">qqq")  # Its robot, and the life and highest number of its copies.
+_NUMBERS_NOTE, _LIFE_NOTE, _KEPT_NOTE = b"cn", b"cj", HISTORY + b"ends/"
+_LIFE = Struct(">qq")  # With its robot.
 _GAP_S = 5.0  # Between a robot's letters to its keepers, while it drives.
 _LEAST_VARIANCE = 1e-10
 _NO_LIMIT = 2**30
@@ -122,24 +121,19 @@ def _as_heard(group: Group, rows: Rows) -> Iterator[Restated]:
 
 
 class Keeper:
-    """Keeps other robots' copies. Each batch is a note, and is on a shelf meanwhile."""
+    """Keeps other robots' copies. Each batch is in the history, by robot, life and highest number."""
 
     def __init__(
-        self,
-        group: Group,
-        notes: MutableMapping[bytes, bytes],
-        post: Post,
-        open_scratch: Callable[[], BinaryIO],
+        self, group: Group, notes: MutableMapping[bytes, bytes], post: Post, history: History
     ) -> None:
         """Takes its own out of the notes."""
-        self._group, self._post = group, post
-        self._shelf, self._places = Shelf(open_scratch, must_keep=True), count()
-        # By robot and life: each batch's highest number, and its place on the shelf.
-        self._batches: dict[int, dict[int, dict[int, int]]] = defaultdict(lambda: defaultdict(dict))
+        self._group, self._post, self._batches = group, post, Appender(history)
+        self._lives = defaultdict[int, set[int]](set)  # By robot: those that it has copies of.
         self._fresh: defaultdict[tuple[int, int], list[Copy]] = defaultdict(list)
         self._offered: dict[int, int] = {}  # By robot: to which of its lives.
-        for key in [key for key in notes if key.startswith(_KEPT_NOTE)]:
-            self._shelve(_BATCH.unpack(key[len(_KEPT_NOTE) :]), notes.pop(key))
+        for key in [key for key in notes if key.startswith(_LIFE_NOTE)]:
+            robot, life = _LIFE.unpack(notes.pop(key))
+            self._lives[robot].add(life)
 
     def read(self, robot: int, item: Copy | Reply) -> None:
         if isinstance(item, Copy):
@@ -149,38 +143,36 @@ class Keeper:
             self._post.settle(robot, _returning(item.number, item.seq))
         elif self._post.unanswered(robot, (Says.OFFER, item.seq)):
             self._post.settle(robot, (Says.OFFER, item.seq))
-            places = (x for highest, x in self._batches[robot][item.seq].items() if highest > item.number)
-            for copy in (copy for place in places for copy in self._copies(place) if copy.seq > item.number):
+            keys = self._batches.note_keys(prefix := _KEPT_NOTE + _LIFE.pack(robot, item.seq))
+            later = (key for key in keys if int.from_bytes(key[len(prefix) :]) > item.number)
+            for copy in (copy for key in later for copy in self._copies(key) if copy.seq > item.number):
                 self._post.ask(robot, _returning(copy.life, copy.seq), copy._replace(says=Says.RETURN))
 
     def step(self, lives: Mapping[int, int]) -> dict[bytes, bytes | None]:
         """Returns the notes of the copies that have come."""
         notes: dict[bytes, bytes | None] = {}
         for (robot, life), copies in self._fresh.items():
-            batch = robot, life, max(copy.seq for copy in copies)
-            if (place := self._batches[robot][life].get(batch[2])) is not None:
-                copies = list({copy.seq: copy for copy in (*self._copies(place), *copies)}.values())
-            bodies = [body for _, body in letters.encode(self._group, copies, _NO_LIMIT)]
-            self._shelve(batch, note := b"".join(bodies))
-            notes[_KEPT_NOTE + _BATCH.pack(*batch)] = note
+            name = _LIFE.pack(robot, life)
+            key = _KEPT_NOTE + name + max(copy.seq for copy in copies).to_bytes(8)
+            if earlier := self._copies(key):
+                copies = list({copy.seq: copy for copy in (*earlier, *copies)}.values())
+            self._batches.put(key, b"".join(x for _, x in letters.encode(self._group, copies, _NO_LIMIT)))
+            if life not in self._lives[robot]:
+                self._lives[robot].add(life)
+                notes[_LIFE_NOTE + name] = name
             if life != lives.get(robot):  # They may have been on their way while it restarted.
                 self._offered.pop(robot, None)
         self._fresh.clear()
-        for robot, batches in self._batches.items():
+        for robot, known in self._lives.items():
             if robot in lives and self._offered.get(robot) != lives[robot]:
                 self._offered[robot] = lives[robot]
-                for life in batches.keys() - {lives[robot]}:
+                for life in known - {lives[robot]}:
                     self._post.ask(robot, (Says.OFFER, life), Reply(Says.OFFER, life, 0))
-        return notes
+        return notes | self._batches.take_notes()
 
-    def _shelve(self, batch: tuple[int, ...], body: bytes) -> None:
-        robot, life, highest = batch
-        self._shelf.put(self._batches[robot][life].setdefault(highest, next(self._places)), body)
-
-    def _copies(self, place: int) -> list[Copy]:
-        return [
-            item for item in letters.decode(self._group, self._shelf.get(place)) if isinstance(item, Copy)
-        ]
+    def _copies(self, key: bytes) -> list[Copy]:
+        items = letters.decode(self._group, note) if (note := self._batches.note(key)) else ()
+        return [item for item in items if isinstance(item, Copy)]
 
 
 def _returning(life: int, number: int) -> Topic:

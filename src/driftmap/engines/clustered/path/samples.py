@@ -1,9 +1,9 @@
-"""Keeps the segments of every pose that a snapshot reports, block by block, on a shelf and in notes.
+"""Keeps the segments of every pose that a snapshot reports, block by block, on a shelf and in the history.
 
 Each block's come with a checksum of all that they were made from, so none is ever used stale.
 """
 
-from collections.abc import Callable, Iterator, MutableMapping
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import chain
 from typing import BinaryIO, NamedTuple
@@ -17,9 +17,10 @@ from driftmap.engines.clustered.path.pins import force_checksums
 from driftmap.engines.clustered.path.segments import Linear, Response, Segment, Segments
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
+from driftmap.system.history import HISTORY, History
 from driftmap.system.shelf import Shelf, bytes_of, columns_in
 
-_PREFIX = b"samples/"
+_PREFIX = HISTORY + b"samples/"
 _SWEPT_BLOCKS, _NEW_BLOCKS = 256, 4  # In one sweep. The first are 43 minutes of path at 20 poses a second.
 _UNKNOWN = (2**63 - 1, 0, 0, 0, 0, 0, -1, -1)
 _PATH = -2  # The column of the path's checksum, which that of the forces follows.
@@ -49,19 +50,13 @@ def of_block(segments: Segments, forces: Forces, at: int, numbers: Ints) -> OfBl
 
 
 class Samples:
-    def __init__(self, notes: MutableMapping[bytes, bytes], open_scratch: Callable[[], BinaryIO]) -> None:
-        """Takes its own out of the notes."""
+    def __init__(self, history: History, open_scratch: Callable[[], BinaryIO]) -> None:
         # By block: the first and last pose id, block and seq that bear on it, and two checksums.
         self._bases = np.empty((0, len(_UNKNOWN)), dtype=np.int64)
         self._unnoted: set[int] = set()
         self._unswept = 0  # The block at which the next sweep begins.
         self._responses, self._shelf = Shelf(open_scratch), Shelf(open_scratch, must_keep=True)
-        for key in [key for key in notes if key.startswith(_PREFIX)]:
-            with suppress(msgspec.DecodeError, ValueError):
-                at = int(key.removeprefix(_PREFIX))
-                self._make_room(at + 1)
-                self._bases[at], encoded = _decode_note(notes.pop(key))
-                self._shelf.put(at, bytes(encoded))
+        self._history = history
 
     def of(self, segments: Segments, forces: Forces, first: int, last: int) -> Iterator[list[Segment]]:
         """Of the blocks `first..last`, some at a time: a whole shift's would take 30 MB to place."""
@@ -81,6 +76,7 @@ class Samples:
 
     def renew(self, segments: Segments, forces: Forces, first: int, last: int) -> None:
         self._make_room(last + 1)
+        self._recall(first, last)
         bases, group = self._bases[first : last + 1], segments.store.group
         is_stale = _checksums(segments, forces, bases) != bases[:, _PATH:]
         stale = first + np.flatnonzero(is_stale.any(axis=1))
@@ -106,6 +102,14 @@ class Samples:
             b"%s%d" % (_PREFIX, at): _encode((self._bases[at].tolist(), msgspec.Raw(self._shelf.get(at))))
             for at in changed
         }
+
+    def _recall(self, first: int, last: int) -> None:
+        """What earlier lives have made of the blocks that this one has not come to."""
+        for at in (first + np.flatnonzero(self._bases[first : last + 1, _PATH] < 0)).tolist():
+            if note := self._history.note(b"%s%d" % (_PREFIX, at)):
+                with suppress(msgspec.DecodeError, ValueError):
+                    self._bases[at], encoded = _decode_note(note)
+                    self._shelf.put(at, bytes(encoded))
 
     def _make(self, segments: Segments, forces: Forces, at: int) -> list[Response]:
         store, block, step = segments.store, segments.store.blocks[at], SNAPSHOT_POSE_STEP
