@@ -186,11 +186,14 @@ class Ends:
         self._shelf, self._changes = Shelf(open_scratch, must_keep=True), count(1)
         keys = {int.from_bytes(key[len(NOTE) :]): key for key in notes if key.startswith(NOTE)}
         self.pages: SortedDict[int, int] = SortedDict(dict.fromkeys(keys, 0))  # Each with its last change.
+        self._unkept: set[int] = set()
         for page, key in keys.items():
-            self._shelf.put(page, notes.pop(key))
+            self._shelf.put(page, note := notes.pop(key))
+            rows = np.frombuffer(note, self._type)
+            if rows["heard"].tobytes() != rows["kept"].tobytes():
+                self._unkept.add(page)
         self._unsaved: set[int] = set()
         self._stale: set[int] = set()
-        self._unkept = set(keys)
 
     def blank(self, size: int) -> Rows:
         return np.zeros(size, self._type)

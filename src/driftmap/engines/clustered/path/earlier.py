@@ -33,7 +33,7 @@ class EarlierRecords:
         self._store, self._read_log = store, read_log
         self._pieces: list[RawPiece] = []
         self._singles: list[tuple[Draft, Single]] = []
-        self._placed = NO_RANGES  # Seqs off the path that a sum may well have: copies of surveys.
+        self.placed = NO_RANGES  # Seqs off the path that a sum may well have: copies of surveys.
         self._looked_at: tuple[Ints, Ints, int | None] = NO_RANGES, NO_RANGES, None
 
     def add_piece(self, piece: RawPiece) -> None:
@@ -61,9 +61,9 @@ class EarlierRecords:
     def misplaced(self, off_path: Ints, summed: Ints) -> int | None:
         """See `first_misplaced`. Each of those ranges is one object until it changes."""
         if self._looked_at[0] is not off_path or self._looked_at[1] is not summed:
-            due = without(without(off_path, without(off_path, summed)), self._placed)
+            due = without(without(off_path, without(off_path, summed)), self.placed)
             if (seq := first_misplaced(read_ranges(self._read_log, due), summed)) is None:
-                self._placed = joined(self._placed, due)
+                self.placed = joined(self.placed, due)
             self._looked_at = off_path, summed, seq
         return self._looked_at[2]
 

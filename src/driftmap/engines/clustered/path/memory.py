@@ -28,6 +28,7 @@ class _Head(msgspec.Struct, array_like=True):
     off_path: bytes
     recent: list[bytes]  # Only release 0.3 fills it. Its notes have no digests.
     digest_pages: int = 0
+    placed: bytes = b""
 
 
 class Recalled(NamedTuple):
@@ -36,6 +37,7 @@ class Recalled(NamedTuple):
     times: Times
     off_path: Ints  # Ranges of the seqs that the path issues singly.
     digests: Digests | None  # None if they must be made again from the log.
+    placed: Ints = NO_RANGES  # Those ranges off the path that have been read, and may well be in a sum.
 
 
 @dataclass(eq=False)
@@ -57,14 +59,21 @@ class Memory:
             if sum(block.size for block in blocks) == head.sizes and times.last_seq == head.last_seq:
                 pages = [own[_DIGESTS % at] for at in range(head.digest_pages)]
                 digests = Digests(pages) if pages else None
-                recalled = Recalled(head.last_seq, blocks, times, off_path.reshape(-1, 2), digests)
+                placed = bits.unpack(head.placed)[0].cumsum().reshape(-1, 2) if head.placed else NO_RANGES
+                recalled = Recalled(head.last_seq, blocks, times, off_path.reshape(-1, 2), digests, placed)
                 return cls(set(), repeats.tolist(), head), recalled
         except (KeyError, msgspec.DecodeError):
             pass
         return cls(), Recalled(-1, [], Times(), NO_RANGES, Digests())
 
     def notes(
-        self, last_seq: int, blocks: Sequence[Block], times: Times, off_path: Ints, digests: Digests
+        self,
+        last_seq: int,
+        blocks: Sequence[Block],
+        times: Times,
+        off_path: Ints,
+        digests: Digests,
+        placed: Ints,
     ) -> dict[bytes, bytes | None]:
         """What has changed since the last, once a block has been begun."""
         noted, encode = self._noted, msgspec.msgpack.encode
@@ -78,5 +87,6 @@ class Memory:
         notes |= {_DIGESTS % at: page for at, page in changed.items()}
         time_pages = noted.pages - 1 + len(pages)
         self._noted = _Head(last_seq, len(blocks), sizes, time_pages, singles, [], max(changed) + 1)
+        self._noted.placed = bits.pack(gaps(placed))
         self.changed = set()
         return notes | {_HEAD: encode(self._noted)}

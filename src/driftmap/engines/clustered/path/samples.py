@@ -139,9 +139,11 @@ def _checksums(segments: Segments, forces: Forces, bases: Ints) -> Ints:
     """Of the path that bears on each block, and of the forces on that."""
     if not len(bases):
         return bases[:, _PATH:]
-    blocks = segments.store.blocks
+    high = int(bases[:, 3].max())
+    low = int(bases[:, 2].min(where=bases[:, 0] <= bases[:, 1], initial=high))  # Of those that are known.
+    blocks = segments.store.blocks[low : high + 1]
     sizes = np.cumsum([0, *(block.size for block in blocks)])
-    counts = sizes[np.minimum(bases[:, 3] + 1, len(blocks))] - sizes[np.minimum(bases[:, 2], len(blocks))]
+    counts = sizes.take(bases[:, 3] + 1 - low, mode="clip") - sizes.take(bases[:, 2] - low, mode="clip")
     loads = forces.on(int(bases[:, 0].min()), int(bases[:, 1].max()))
     others = _mixed(segments.variables, bases[:, :2]) + 3 * _mixed(segments.left_out, bases[:, 4:6])
     return np.column_stack([((counts << 32) + others) & (2**63 - 1), force_checksums(*loads, bases[:, :2])])

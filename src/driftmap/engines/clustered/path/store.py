@@ -146,7 +146,10 @@ class Store:
 
     def numbers_of(self, poses: Ints) -> Ints:
         """Of many poses that it has."""
-        table = np.array([(block.last, block.anchor, block.start, block.steps) for block in self.blocks])
+        if not len(poses):
+            return poses
+        low, high = (bisect_left(self.blocks, x, key=lambda b: b.last) for x in (poses.min(), poses.max()))
+        table = np.array([(x.last, x.anchor, x.start, x.steps) for x in self.blocks[low : high + 1]])
         last, anchor, start, steps = table[table[:, 0].searchsorted(poses)].T
         numbers = start + (poses - anchor)
         for at in np.flatnonzero(last - anchor != steps).tolist():
