@@ -39,7 +39,7 @@ _CHANGE_SIGMAS = 8.0  # Of a step.
 _NOTE = b"calibration"
 _VARIANCES = 3.0 ** np.arange(8)  # Of the steps, over the stated: those that are tried.
 _PRICE = gate(1, 1e-3)  # Of any but the first, in χ².
-_FAULT = gate(1, screening.FALSE_ALARM) / 2  # A gain that a fault may make, at which screening cuts the path.
+_FAULT = gate(1, 1e-4)  # The price of a moved tag, as a rival to such noise.
 _Noted = list[tuple[int, tuple[int, int, int], list[tuple[list[list[float]], list[float]]]]]
 
 
@@ -160,10 +160,8 @@ def _shown_by(chain: Chain) -> _Shown | None:
     moments, gains = _weighed(fit := settled.fit)
     if not np.isfinite(moments).all():
         return None
-    if gains.max() > _FAULT:  # Noise is everywhere, and a fault in one place.
-        least = min(_weighed(fit.restricted(half)).gains.max() for half in _halves(chain))
-        if least < gains.max() / 32:
-            return None
+    if gains.max() > _PRICE / 2 and screening.gain_by_a_move(fit) > gains.max() + _FAULT:
+        return None
     if not screening.is_quiet(fit):
         errors, misfit, _ = _best(chain.group, Sensitivity(fit).moments(fit.eliminated(pinned=True)))
         scale = max(misfit / count, 1.0)

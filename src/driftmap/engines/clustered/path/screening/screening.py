@@ -335,6 +335,12 @@ def _reach(start: int, way: int, holds: Callable[[int], bool]) -> int:
     return place
 
 
+def gain_by_a_move(fit: Fit) -> float:
+    """How far the χ² of a settled fit falls if one tag has moved, at the noise that is left."""
+    misfit, moved, scale = _by_tag(fit)
+    return 0.0 if moved is None else (fit.eliminated(pinned=True).misfit - misfit) / scale
+
+
 def _by_tag(fit: Fit) -> tuple[float, int | None, float]:
     """The χ² with one track parted in two, where its second part starts, and the scale of the noise then."""
     chain, shifts = fit.chain, np.nan_to_num(_shifts(fit))
