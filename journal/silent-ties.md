@@ -22,6 +22,10 @@ In 200 mines of each kind, those with a conflict went from 28 to 31 (a false sur
 - **Two false surveys still lose a true claim in 18 of 200 mines** (19 before). In most of those that we looked at, the answer has fewer mistakes than the truth, so it is that of a twin mine in which it is right.
   In all 18, every tag is within its `protection_m` and 6 sigma.
 
+**On 1,800 mines that we had not looked at, the gain is small.** Of the 1,200 with one mistake, 3 lost a true claim in silence before, and 2 do now; of the 600 with two, 24 before and after. CPU was 90 and 99 s for 91.
+Both that are left (3D 5092, a survey, and 5040, a prior) are among hinges, and within their `protection_m`. The first is an expected failure. That run also showed a regression of ours, since mended: a false step no longer gave way
+if one of its rivals was a survey in a local frame (3D 5003, 1,125 sigma).
+
 ## Slips and lifts
 
 Any stretch that moved cost two surveys, since at the price of one every false survey beyond it was a conflict. But wheels slip *along their path*. That is one free number for six, and most false surveys don't fit it.

@@ -22,6 +22,8 @@ def still_open(dim, seed, mistakes, reason):
         still_open(3, 15, ["prior"], "drift has a score of its own, by which it beats a false prior"),
         (2, 28, ["step"]),
         (2, 38, ["survey", "survey"]),
+        (3, 5003, ["step"]),
+        still_open(3, 5092, ["survey"], "its one witness is a hinge, and is rejected with no rival tried"),
     ],
 )
 def test_error_bars_cover_the_truth_where_a_true_claim_is_rejected(dim, seed, mistakes):
