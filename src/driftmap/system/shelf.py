@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 _Packed = tuple[str, tuple[int, ...], int | None, bytes]  # Type, shape, what was subtracted, and the rest.
-_PLACE = Struct("3q")  # Offset, length and room. A tuple would take three times the memory.
-_NO_PLACE = _PLACE.pack(0, 0, 0)
+_PLACE = Struct("=qII?")  # Offset, length, room, and whether it has anything.
+_ROW = 16  # Consecutive numbers whose places are one object, which takes a sixth of the memory.
 
 
 class Shelf:
@@ -20,17 +20,19 @@ class Shelf:
     def __init__(self, open_scratch: Callable[[], BinaryIO], must_keep: bool = False) -> None:
         self._open, self._must_keep = open_scratch, must_keep
         self._file: BinaryIO | None = None
-        self._places: dict[int, bytes] = {}
+        self._places: dict[int, bytearray] = {}
         self._unshelved: dict[int, bytes] = {}
         self._end = 0
 
     def __contains__(self, number: int) -> bool:
-        return number in self._places or number in self._unshelved
+        return self._place(number)[3] or number in self._unshelved
 
     def put(self, number: int, data: bytes) -> None:
         """In the place of the last, if it fits. One that has outgrown its place gets twice the room."""
         self._unshelved.pop(number, None)
-        offset, _, room = _PLACE.unpack(self._places.pop(number, _NO_PLACE))
+        (offset, _, room, _), at = self._place(number), number % _ROW * _PLACE.size
+        row = self._places.setdefault(number // _ROW, bytearray(_ROW * _PLACE.size))
+        _PLACE.pack_into(row, at, 0, 0, 0, False)
         if len(data) > room:
             offset, room = self._end, max(len(data), 2 * room)
         with suppress(OSError):
@@ -38,21 +40,23 @@ class Shelf:
             self._file.seek(offset)
             if self._file.write(data) == len(data):
                 self._file.flush()
-                self._places[number], self._end = (
-                    _PLACE.pack(offset, len(data), room),
-                    max(self._end, offset + room),
-                )
+                _PLACE.pack_into(row, at, offset, len(data), room, True)
+                self._end = max(self._end, offset + room)
                 return
         if self._must_keep:
             self._unshelved[number] = data
 
     def get(self, number: int) -> bytes:
         """Empty if it has none."""
-        if self._file is None or number not in self._places:
+        offset, length, _, is_there = self._place(number)
+        if self._file is None or not is_there:
             return self._unshelved.get(number, b"")
-        offset, length, _ = _PLACE.unpack(self._places[number])
         self._file.seek(offset)
         return self._file.read(length)
+
+    def _place(self, number: int) -> tuple[int, int, int, bool]:
+        row = self._places.get(number // _ROW)
+        return _PLACE.unpack_from(row, number % _ROW * _PLACE.size) if row else (0, 0, 0, False)
 
 
 def bytes_of(columns: Iterable[NDArray[Any]]) -> bytes:
