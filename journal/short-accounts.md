@@ -1,0 +1,41 @@
+# Shorter accounts
+
+**Problem.** A sum lists the ranges that it covers, what its boundary needs, its rejections and its copies of surveys. At hour 4 of 400 robots those were
+35,000, 32,000, 69,000 and 12,000 rows: 373 kB, beside 247 kB of tables. **They still grow.** Two causes of cost are removed here, and the rest is a design.
+
+## A boundary that never ended
+
+A robot that returned to three robots in 120 m of tunnel fetched 881 B of sums after 100 s, and 2,143 B after 400 s. The guess was accounts, but they were only 109 B.
+After 800 s it fetched 995 B, so it wasn't time either. In the second run, two sums of the first seconds had been joined, with one joint in a boundary.
+At 5 poses a second a joint's hold reaches back over the last joint, so it needs that one, and went into the boundary too. So did all 27 of that robot's: a second full table, and three rows for each piece.
+
+| option | result |
+| --- | --- |
+| **Add a boundary to the inner side once its own sum has all that it needs** | The sum has 1,234 B for 2,127, and 2 rows for 84. The returning robot gets 4,908 B in all for 5,627, against 3,597 after 100 s. |
+| End a joint's tail at the last joint | Not tried. It cuts a hold that has not faded, and those errors add up along a tunnel. |
+| Don't list needs whose hold has nearly faded | Not tried. Without the far joint the term would tie frames that nothing joins, which is too tight. |
+
+It happens as a sum is absorbed. A host's own boundary takes a new name, since a side never shrinks: that floods the sum once more, and only absorbing gives cause for it.
+Between two places that stay apart, such a chain of joints still goes into the boundary. In `underfold` it is rare: it has 22 ranges a robot-hour, for 240 pieces.
+
+## Accounts in a solve
+
+For every conditional, a solve built a set from all the rows of every sealed sum or term: 11,800 times in the first map of hour 4. It now bisects them. Under the profiler, choosing
+the evidence went from 1,268 to 452 ms, and the map is the same. Without the profiler, the gain was lost in the machine's noise.
+
+## The design for the rest (not built)
+
+At hour 4 the accounts cost about 0.1 s of a start and, by their rows, 5 MB. Misread tags matter more than robots do: at 0.3%, a robot rejects an estimated 430 sightings an hour,
+so 40 robots have as many rows after 8 hours as 400 had after 4.
+
+1. **Ranges and needs.** Their union over all sums is a few rows a robot. Which sum has which range matters only to a robot that lacks a sum, skips one, or lifts a term.
+   So a custodian could close an *epoch*: a mark for each robot, and the sums and versions that together hold everything below the marks just once. Whoever holds those versions keeps the marks
+   in memory, and the rows on disk. An overlap below a mark reads them back. A robot that catches up believes the epoch whole, or fetches the rows.
+2. **Rejections and copies** can't be shortened, since a snapshot lists them exactly, a dead owner's too. But a solve needs only the robot's own, those of closures on its path, and the set of surveys that have copies.
+   They should be a third part of a body, which is fetched last, and decoded for a snapshot or an overlap.
+
+Both change what a stored body is. Today the arithmetic code has the inner side's rejections before the boundary's ranges, so a reader can't skip them, and old sums need converting.
+Over ten modules read accounts, and one that took a short one for whole would count evidence twice. That needs a long fault search, so no half of it was landed.
+
+`test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift` still fails, with 4,164 B after 360 s for 2,655 after 120. Of the difference, 934 B are raw records,
+306 B are accounts, whose rows are mostly copies of surveys, and 230 B are a table that has more digits. Short accounts alone would not pass it.
