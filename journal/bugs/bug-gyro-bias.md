@@ -25,3 +25,5 @@ A scale error of 3% needed [more](bug-wrong-wheels.md).
 **Cost.** Two solves for each belief in which a prior or survey fails.
 
 **Tests.** `tests/audit/test_drift.py`, `tests/engines/clustered/fleet/test_hard_mines.py` and `tests/outliers/test_biased_odometry.py`.
+
+**Since then.** [The calibration](../calibration.md) has replaced this detector, and widens only along the move.

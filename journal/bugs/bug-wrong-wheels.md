@@ -30,3 +30,5 @@ Looking for a bias in the judge when many steps fail brought 15 rejected steps d
 **Tests.** `tests/outliers/test_biased_odometry.py`, and `tests/engines/clustered/fleet/test_wrong_wheels.py`.
 
 **Since then.** The 15 mm are [mended](../weak-witnesses.md).
+
+**Now.** [The calibration](../calibration.md) is estimated by each owner, sums carry it, and such path is summed.

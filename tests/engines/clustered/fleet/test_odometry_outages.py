@@ -182,3 +182,11 @@ def test_wheels_that_spin_for_fifteen_centimetres_leave_the_poses_covered(dim):
 def test_odometry_that_understates_its_noise_among_tags_leaves_the_poses_covered():
     ride = Ride("park", understated=10, seed=1)
     assert ride.misses(ride.table().rest()) < 6
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its likelihood gains no more than a sound one's may"
+)
+def test_so_does_it_on_a_drive_that_hardly_shows_it():
+    ride = Ride("park", understated=10, seed=4)
+    assert ride.misses(ride.table().rest()) < 6
