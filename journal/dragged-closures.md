@@ -36,6 +36,8 @@ That solve also takes up any difference between the window and the ends' chain. 
 and once an end has a drag every pin is looked at. The rounds then swung until their limit, and 474 conditionals were made again 3,753 times. Leaving out the forces beyond the window, or the ends
 near its edges, still started them. Now the first drag of a run needs a felt move of the pins that no closure's force explains, which is the earlier rule. The three crowds above were not measured again.
 
+Since [closures retire](retiring-closures.md), no pin is passed over, and a term's force is taken as it is in that solve, which otherwise overshot.
+
 **Limits.** Among hundreds of promoted closures, rounds that have started may swing until their limit. Both robots must be in reach when the drag is found, or meet afterwards. Between two rounds a robot may say "settled" for a moment; it was then within 0.2 mrad.
 
 **Tests.** `tests/engines/clustered/fleet/test_late_pins.py`.

@@ -1,5 +1,7 @@
 # One rule for promotion, and why a closure's term still has no Λ
 
+The rule has since [changed](retiring-closures.md): only its parts for the ends of summed path remain.
+
 **The problem.** A closure's term has η alone, so it is wrong by its force times how much the map later gives way. Three
 limits stood in for that, and the answering end ignored one. One `untagged` shift in 60 and one `levels` shift in five
 were over 1 cm. In space nearly every closure on new ground was promoted. In `underfold` about one for every two robots

@@ -63,6 +63,7 @@ A withdrawal takes in the withdrawn spans beside it, so there is at most one bet
 | 1.46 mrad beside a half-retired crowd. I blamed the closures' missing stiffness, and then stale forces; both were right | the peer kept an old conditional as a relic, which kept the withdrawn pin that it was given, which made the old one the better choice | a relic keeps nothing alive once its pin has a usable live conditional |
 | 0.97 mrad at a blind end in space | a prior dragged one path, promoted closures passed that to a second, and the terms between it and a third never heard | [drags](dragged-closures.md) look at every pin |
 | **979 m**, with a crowd that holds its poses better than the tags do | drags were solved with each term's pull at the believed place, so a round multiplied the error by the crowd's x | use the force that put it there: 0.22 mrad, against 0.62 with no drags |
+| 1.53 mrad while a third robot was down | its raw closure lacked a pin, and so was out of the evidence, but still pulled in the cavity of one that retired. Leaving out the ends of lost *terms* changed nothing | what robots out of reach add to a cavity without a term counts as doubt |
 | search seed 240123 never settled | a wide withdrawal was dropped unsent when a new record fell inside it | it is sent all the same |
 
 The first also showed what a stale conditional costs beside a tight crowd, which is what a peer leaves if it dies between a term and its next conditional. So such a crowd retires whole,
@@ -70,13 +71,27 @@ and a robot renews its conditionals as soon as it loses a pin.
 
 ## Where it stands
 
-RESULTS
+Shifts marked * have a split and a dead robot, and those from seed 31001 on have 3% false closures and a survey every km.
+
+| shift | raw records as it goes on | worst |
+| --- | --- | --- |
+| tight, 4 robots, 200 m, 15 min, seed 14 | 235, 212, 121, 106, 34 | 1.4 mm, 0.39 mrad |
+| tight, 2 robots, 200 m, 20 min, seed 12, before the last step (1,998 at minute 15 before) | 43, 321, 534, 585, 447, 442 | 0.9 mm, 0.14 mrad |
+| space, the same for 17 min (1,940 before) | 154, 320, 395, 459, 497 | 3.4 mm, 0.55 mrad |
+| tight*, 8 robots, 500 m, 8 min, seeds 31001 to 31003 | 569 to 512; 238 to 359; 174 to 344 | 3.0 mm, 0.66 mrad |
+| space*, 8 robots, 500 m, 6 min, seeds 31001 and 31002 | 219, 392, 483; 237, 461, 511 | 3.6 mm, 0.78 mrad |
+| `levels`*, nearly all new ground, 4 min, seeds 7002 to 7004 | 1,231; 877; 562 | 3.7 mm, 0.22 mrad |
+| `underfold`, 20 robots, 150 s | 52, with 2 of 895 closures promoted | 1.2 mm, 0.03 mrad |
+
+The least sigma ratio was 1.046, and the largest median 1.056. In `underfold` the new code is about 2% of the engine's CPU.
+In space the growth slows to a tenth, but had not stopped. New ground there still promotes most closures.
 
 ## Not done
 
 - **Both ends must live and meet.** What waited when a robot died stays raw. That is bounded by the new ground that it drove, and not by the shift.
 - **Closures beside a prior** stay, since the gap knows nothing of the prior. So do those with no common tags, those within one robot, and those that both robots flooded.
-- **Conditionals are dear to keep.** Each new term moves the pins within hundreds of poses, and checking one takes 10 ms in space. That was half of all CPU on old ground. Answers no longer do it while the robot drives.
+- **Conditionals are dear to keep.** Each new term moves the pins within hundreds of poses, and checking one takes 10 ms in space. That was half of all CPU on old ground. Sparing answers that work while the robot drives left its poses up to 11.6 mm and 1.4 mrad off, and was taken back.
+- **A cavity has every agreed closure,** even one that later leaves the evidence. Beside tight closures that can move a third robot's pose by about 1 mrad while it lasts (reasoned, from the case above).
 - Anchors are not folded.
 
 **Tests.** `tests/engines/clustered/fleet/test_retiring_closures.py` and `test_old_ground.py`.

@@ -1,4 +1,4 @@
-# T4: in 3D, and with tight closures, closures stay raw on old ground too. Open, since they must
+# T4: in 3D, and with tight closures, closures stay raw on old ground too. Mostly mended
 
 **Found by** the stress tester, a model. Two robots went to and fro in 200 m of tunnel, and held 290 MB more after an hour.
 
@@ -18,6 +18,6 @@ So terms break the 1 mrad in both kinds of mine, within ten minutes. After the f
 
 **What it costs.** About three raw records a closure, or 4,000 for each robot-hour, which every robot holds and solves.
 
-**What a fix needs.** Forces that follow the map, at both ends and in every answer. See [the two attempts](../promotion.md#a-conservative-λ-built-twice-and-dropped).
+**Since then.** We had thought that a fix needs forces that follow the map. A rule that weighs each closure's real effect was enough: see [retiring closures](../retiring-closures.md).
 
-**Test.** `tests/engines/clustered/fleet/test_old_ground.py`, an expected failure.
+**Test.** `tests/engines/clustered/fleet/test_old_ground.py`, still an expected failure for the closures beside a prior.

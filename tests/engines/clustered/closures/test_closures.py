@@ -387,3 +387,15 @@ def test_a_repeated_ask_changes_no_force_though_its_pose_has_been_summed_since(r
         bench.start(1)
     bench.mail += asks
     assert np.array_equal(bench.settle().forces(1), before)
+
+
+@pytest.mark.parametrize(("reach", "is_term"), [({0, 1, 2}, True), ({1, 2}, False)])
+def test_a_tight_closure_has_no_term_while_a_raw_one_with_an_absent_robot_pulls_at_it(reach, is_term):
+    logs = convoy(2, POSES, [(2, 250, 0, 250), (1, 252, 2, 252)], sigma=(0.02, 0.002))
+    x, y, turn = closures_of(logs[2])[0].value
+    changed(logs, 2, 0, trusted=True, value=[x, y, turn - 0.005])
+    bench = Bench(2, logs).on_known_ground()
+    bench.reach = {0: {0, 2}, 1: {1}, 2: {0, 2}}
+    assert len(bench.settle().promoted) == 1
+    bench.reach = {0: {0}, 1: reach, 2: reach}
+    assert len(bench.settle().terms) == is_term

@@ -42,6 +42,21 @@ def forces_on(group: Group, rows: Rows, pulls: Bools) -> Floats:
     return (turns_of(group, rows).mT @ cavities(*numbers_of(rows), pulls)[2])[..., 0]
 
 
+def unsure_shifts(robot: int, rows: Rows, believed: Standing, can_reach: Callable[[int], bool]) -> Floats:
+    """By how many of its sigmas each end is moved by closures with robots out of reach, that have no terms.
+
+    Those may be out of the evidence, for want of a pin that only such a robot can state.
+    """
+    heard, shifts = rows["heard"].copy(), np.zeros(len(rows))
+    is_unsure = heard & [not can_reach(peer) for peer in rows["peer"].tolist()]
+    is_unsure[is_unsure] = ~standing(robot, rows[is_unsure], believed)[1]
+    if is_unsure.any():
+        moves = np.subtract(*(cavities(*numbers_of(rows), pulls)[0] for pulls in (heard, heard & ~is_unsure)))
+        whitened = np.linalg.solve(matrices_of(rows[heard], Matrix.HEARD), moves[heard])
+        shifts[heard] = np.linalg.norm(whitened, axis=(1, 2))
+    return shifts
+
+
 def are_felt(robot: int, rows: Rows, found: Cavities, believed: Standing) -> Bools:
     """Which ends have drifted so far that an answer feels it.
 

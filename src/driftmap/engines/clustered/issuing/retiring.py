@@ -50,7 +50,7 @@ class Retiring:
         read_log: Callable[[int, int], Sequence[Measurement]],
     ) -> None:
         self._robot, self._holdings, self._raw, self._read_log = robot, holdings, raw, read_log
-        self._pieces = 0
+        self._pieces, self._reviewed = 0, (-1, -1)
         self._turns: dict[int, _Turn] = {}
 
     def due(self, pieces: int, path: Path, reach: Container[int]) -> list[Closure]:
@@ -75,6 +75,10 @@ class Retiring:
 
     def withdrawn(self) -> list[Draft]:
         """The records of those that a sum or a flooded term has. Others keep them until they hold that."""
+        held = self._holdings.version, self._raw.version
+        if held == self._reviewed:
+            return []
+        self._reviewed = held
         terms = (item.account.ranges[:, 1:] for item in self._raw.terms.get(self._robot, ()))
         summed = merged(np.vstack([self._holdings.ranges(self._robot), *terms]))
         if not overlap(self._raw.ranges(self._robot), summed).any():
