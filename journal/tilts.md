@@ -59,6 +59,28 @@ A piece with tilts is a little less linear. Its median error in the trial of `ki
 without tilts and 0.20 with them at 1 m/s, and 0.29 and 0.42 at 3 m/s. With 2 mrad five times a second it is 0.23 and 0.77, and
 then a quarter of first passes at 3 m/s stay raw.
 
+## What stays raw in `levels`
+
+Each shift is 8 robots for 4 minutes, of which one dies and two end cut off. One tilt in twenty is false. Records are those held at
+the end, over the robot-hours planned. No shift broke promise 3 or 4.
+
+| seeds | promotion | tilts | records a robot-hour | worst mm | worst mrad |
+| --- | --- | --- | --- | --- | --- |
+| 8101 to 8103 | by each end's stake | no | 2,250 | 1.9 | 0.04 |
+| 8101 to 8103 | by each end's stake | yes | 2,230 | 0.5 | 0.03 |
+| 9001 to 9006 | by what a term leaves out | no | 1,580 | 6.4 | 0.17 |
+| 9001 to 9006 | by what a term leaves out | yes | 570 | 3.4 | 0.21 |
+| 9001 to 9012 | by what a term leaves out | yes | 470 | 3.4 | 0.39 |
+
+So tilts by themselves saved no record: the older rule weighed each end alone, and promoted nearly every closure in space whatever held
+the twist. With both changes, a shift takes 15% less CPU and 25% fewer bytes than with no tilts. These shifts are all on new ground.
+
+    python benchmarks/raw_records.py --mines levels --seeds 9001..9012 --apart --set rates.tilts_per_s=1 --set outliers.tilts=0.05
+
+This audits all five promises on the whole scenario, for 100 seeds each way. It has not been run in full.
+
+    driftmap sweep levels --grid rates.tilts_per_s=0,1 --first 9101 --seeds 100
+
 ## Judging tilts
 
 The owner tests each tilt against up to 64 others, carried along by the gyro. Runs are tested together, which finds braking of five sigmas
