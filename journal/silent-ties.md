@@ -12,6 +12,7 @@ The prices still choose the means. For a *tie*, any other lone sighting, and a t
 | --- | --- | --- | --- |
 | 2D 1003 and 3D 3, a false prior | 14 and 41 → 0.1 and 1.2 | its one witness was priced as misread | the above |
 | 2D 28, a false step | 20 → 1.9 | its witness lay 17 cm from a tag that the same look had placed | two ids in one look are two tags, as in screening |
+| 3D 15, a false prior | 11 → 2.1 | we had blamed drift's own score. But the tie was found, and dropped, since the step that came in left its frame in two | a step that comes in counts as a rival |
 | 2D 38, two false surveys | 312 → 0.1 | the true survey was in a local frame, and disagreed with a hinge. Only what *failed* made proposals | a proposer for the few anchors that place that hinge |
 
 In 200 mines of each kind, those with a conflict went from 28 to 31 (a false survey), 32 to 38 (a prior), 40 to 43 (a step) and 3 to 7 (a sighting, which there lies anywhere). Runs and moves stayed at 1. CPU did not rise: 70 s for 76.
@@ -22,7 +23,7 @@ In 200 mines of each kind, those with a conflict went from 28 to 31 (a false sur
 - **Two false surveys still lose a true claim in 18 of 200 mines** (19 before). In most of those that we looked at, the answer has fewer mistakes than the truth, so it is that of a twin mine in which it is right.
   In all 18, every tag is within its `protection_m` and 6 sigma.
 
-**On 1,800 mines that we had not looked at, the gain is small.** Of the 1,200 with one mistake, 3 lost a true claim in silence before, and 2 do now; of the 600 with two, 24 before and after. CPU was 90 and 99 s for 91.
+**On 1,800 mines that we had not looked at, the gain is small.** Of the 1,200 with one mistake, 3 lost a true claim in silence before, and 2 do now; of the 600 with two, 24 before and after. CPU was 90 to 99 s for 91.
 Both that are left (3D 5092, a survey, and 5040, a prior) are among hinges, and within their `protection_m`. The first is an expected failure. That run also showed a regression of ours, since mended: a false step no longer gave way
 if one of its rivals was a survey in a local frame (3D 5003, 1,125 sigma).
 

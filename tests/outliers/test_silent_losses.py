@@ -19,7 +19,7 @@ def still_open(dim, seed, mistakes, reason):
     [
         (2, 1003, ["prior"]),
         (3, 3, ["prior"]),
-        still_open(3, 15, ["prior"], "drift has a score of its own, by which it beats a false prior"),
+        (3, 15, ["prior"]),
         (2, 28, ["step"]),
         (2, 38, ["survey", "survey"]),
         (3, 5003, ["step"]),
