@@ -39,3 +39,13 @@ Over ten modules read accounts, and one that took a short one for whole would co
 
 `test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift` still fails, with 4,164 B after 360 s for 2,655 after 120. Of the difference, 934 B are raw records,
 306 B are accounts, whose rows are mostly copies of surveys, and 230 B are a table that has more digits. Short accounts alone would not pass it.
+
+## Restarts after a death (open)
+
+A rehearsal of `by-the-hour` had 5 robots for 1,600 s, 24 restarts and a death. All five promises held, but it ended with 108 sums for 750 m of tunnel, and 274 flooded terms.
+
+- A life copies an earlier life's sums only once it has met every robot, since an absent one may hold more of them. After a death that is never. So each restart leaves its sums for good,
+  and each pair of them gets separator sums. Dropping the wait would let a robot with an old disk make two large sums overlap, which only receipts could then mend. That was not searched, so the wait stays.
+  `test_the_sums_of_earlier_lives_are_joined` shows it.
+- Most of the terms were sealed, and addressed to sums that never came to be: a backlog stays raw while it is small. Why so many were sealed was not traced.
+- A start checks every earlier life's marks against the log, at about 8 ms a life under the profiler.
