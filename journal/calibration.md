@@ -54,7 +54,7 @@ biased ones were still unsure after a minute. No threshold serves both. The flee
 | 3D, tags 8 m apart | drawn | 97.1% | 78% | 1.18 | 1.25 |
 | 3D, tags 8 m apart | fleet | 98.3% | 86% | 1.21 | 1.25 |
 
-With sound sensors the sigma was 1.05 times the batch's in all four mines (6 seeds of 60 s each).
+With sound sensors the sigma was 1.05 times the batch's in all four mines (6 seeds of 60 s each). Three vehicles of `deep` covered 98.9% (9 seeds of 100 s).
 
 With the old widening still in place, answers were up to 2.8 times what the audit needs. With wheels 4% off, four robots kept 197 raw pieces and were 2.6 times the batch's sigma. In a smaller mine six now keep none, at 1.5.
 
