@@ -23,6 +23,12 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Own poses from a belief that has none of them](own-poses.md)
 - [Error bars that allow for curvature](curvature.md)
 - [Curvature in joint covariances](relative-covariances.md)
+- [Summing path at a truck's speed](fast-path.md)
+- [Raw path is a waiting room](retiring-path.md)
+- [Why old passes through an untagged tunnel stay raw](untagged-stretches.md)
+- [Shorter accounts](short-accounts.md)
+- [A robot's own history stays on its disk](history-on-disk.md)
+- [The newest pose, every peer's last pose, and a route's clearance](where-is-everyone.md)
 
 ## Closures
 
@@ -34,6 +40,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A closure's term needs the peer's path](separator-sums.md)
 - [A keeper for each closure's end](keepers-of-ends.md)
 - [A peer's poses follow those that a pin drags](dragged-closures.md)
+- [A promoted closure retires](retiring-closures.md)
 
 ## Lost disks, clocks and upgrades
 
@@ -46,6 +53,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Two logs under one id](two-logs-of-one-id.md)
 - [Clocks that step](clock-steps.md)
 - [Opening a folder of 0.2.0](upgrade.md)
+- [The log names its writers, and time tells two drives apart](writers-and-breaks.md)
+- [Answering on a disk that is empty, damaged or slow](troubled-disks.md)
 
 ## False measurements
 
@@ -62,6 +71,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Ranges alone, and their mirror images](mirror-images.md)
 - [A file's landmark edges are trusted](trusted-sightings.md)
 - [Trust ends at 100 sigma](limits-of-trust.md)
+- [A sensor's calibration is an unknown, not a fault](calibration.md)
+- [Ties that were lost in silence](silent-ties.md)
+- [A survey that supersedes others](superseding.md)
 
 ## The solver
 
@@ -115,6 +127,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [The live page: watching a fleet without disturbing it](live-page.md)
 - [What the page calls old, and whom it calls behind](page-ages.md)
 - [What the tools told an operator wrongly](operator-answers.md)
+- [The scenario `deep`](deep-scenario.md)
+- [Fixed radios are robots with no log](fixed-radios.md)
+- [Vehicles that come and go](joining.md)
 
 ## Checking, and the code itself
 
