@@ -20,6 +20,14 @@ made the widest axis 5 to 10 times the full answer's, and the narrowest 1.06 to 
 only to say how long that has been. The fault search found such a pose within 260 schedules, at 0.65 of the batch's sigma. So each new sighting is now compared with the
 first of its tag in the stretch, by odometry, and a gross gap widens the pose. A misread tag does that too, until the next solve.
 
+| `python -m benchmarks.newest_pose loop`, on three cores of a busy machine | median, ms | p99 | most | on odometry alone, s: median, most |
+| --- | --- | --- | --- | --- |
+| 7,502 tags | 2.5 | 7.3 | 21 | 13, 23 |
+| 402 tags | 2.7 | 19 | 42 | 1.0, 3.4 |
+
+So the 5 ms are missed. The tail is probably the wait for the interpreter, which the solving thread takes whenever a NumPy call lets go of it; the smaller map solves
+more often. One kernel for the whole carry would let go only once. The large map there is one robot's 60 km tunnel, whose solve takes many seconds, unlike a fleet's.
+
 ## Peers' poses
 
 The first idea was to flood each robot's own answer. It fails three ways. A robot solves only every minute or two, and what it sends must not depend on who asked
