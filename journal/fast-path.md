@@ -34,6 +34,9 @@ The plane needs no more, and has [mines that are near the centimetre](bugs/bug-t
 
 With no trial at all, one junction at 21 times the old limit put a map 6.9 mm off. The better trees were not built, since they give sums more rows, and such pieces now [retire](retiring-path.md).
 
+**On fresh seeds.** 25 shifts of `levels` at 7 m/s, with two robots apart, one dead and 3% false closures, were all within the limits, and none was too tight. The median was 2 mm off, and the worst 7.6 mm,
+where the sigma was 2 m. That one is 6.9 mm off at the old limit, 6.6 with joints tried too, and 5.9 with no closures. Its cause was not found.
+
 ## Stands
 
 In `deep` a fifth of all poses still stayed raw. A loader stands for 45 s at a face with one tag in view, and turns about it by 15 mrad. Tilts hold only two of those axes.

@@ -6,7 +6,7 @@ In four hours of 400 robots, such path and its closures were 2,050 of 5,942 raw 
 **The design.** With each new piece, the owner takes back up to two pieces' worth of its oldest raw records, and issues those poses as if they were new (`path/retiring.py`). Every test of new path applies,
 and sightings are screened afresh. If no term comes of it, nothing has changed, and they wait as long again as they are old. One raw step between two summed pieces becomes a joint in the same way.
 
-It needs no new message and no note. A sum could already turn up for raw path after a lost disk, so peers keep the withdrawn records as relics, and hang pins from them until the conditionals come.
+It needs no new message and no note. A sum could already turn up for raw path after a lost disk, so peers keep the withdrawn records as relics. The terms go to a sealed sum, which a belief does without until the conditionals come.
 
 | `underfold`, 8 robots of which 2 or 3 have priors; raw records at | 100 s | 200 s | 300 s | 400 s | from the batch |
 | --- | --- | --- | --- | --- | --- |
@@ -26,6 +26,21 @@ Retired path crosses the links twice, so the first minutes get no cheaper.
 | retire at rest too | Not built. The fleet would wait for it before it settles |
 
 **Under faults.** The fault search's mines were made 60 to 100 s long, and all ground was held floppy for the first 30 s. 68 schedules with 542 faults and 284 retirements broke no promise.
+
+## A wrong guess that lost evidence
+
+At first the terms went to ordinary sums, and I trusted stand-ins to bring the pins meanwhile. The search above missed that they often can't. A tester ended a contact after each message in turn:
+where the sum came before its conditionals, the peer dropped closures that it had been using, and for good if the owner then died.
+
+| fix | contacts that lose evidence |
+| --- | --- |
+| none | 11 of 18 |
+| give the records a start of 5 s | 11 of 18. It mends two cases of peers in reach, but one that catches up still gets sums first |
+| make stand-ins from relics too | 11 of 18 |
+| **seal the terms,** so that their sum waits while it would cost a pin | 2 of the 17 that were run |
+
+Those two are one mine. It drops 96 measurements of the path just after the sum, and in one contact a closure. The likely cause is that a sealed sum waits for a pin that a record names, but not for one that only ties raw path.
+That is open, as seed 5 of `test_retiring_in_part.py`. The price of sealing is a sum or a few of its own for each robot that retires path.
 
 ## What does not retire
 

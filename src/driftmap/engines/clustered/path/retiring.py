@@ -2,7 +2,8 @@
 
 The owner takes back a piece's worth of its records, and issues those poses as if they were new. If that makes
 no term, nothing has changed, and they wait as long again as they are old. Poses that records name get
-conditionals. Peers keep the withdrawn records as relics until they hold the sum.
+conditionals. Peers keep the withdrawn records as relics until they hold the sum. That sum is sealed, so
+that a belief can do without it until the conditionals have come too.
 """
 
 from collections.abc import Callable, Iterator
@@ -83,7 +84,8 @@ def _retired(planner: Planner, old: list[RawPiece]) -> bool:
     steps = ranges_of(store.chain(max(first - 1, run[0]), last).steps.seqs)
     issued.judge(without(merged(np.vstack([NO_RANGES, *(piece.ranges for piece in old)])), steps), NONE)
     planner.view = replace(view, may_sum=True, is_retiring=True)
-    is_summed = planner.sum_again(first, last)
+    count, is_summed = len(planner.terms), planner.sum_again(first, last)
+    planner.terms[count:] = [replace(x, is_sealed=True, replaces_records=True) for x in planner.terms[count:]]
     planner.view, issued.unfaded = view, before.unfaded
     if not is_summed:
         vars(issued).update(vars(before))

@@ -1,0 +1,31 @@
+"""A robot that hears only part of a retirement keeps all that it had, since the rest may never come."""
+
+import pytest
+
+from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, moments
+from tests.engines.clustered.fleet.table import Table, demo
+
+LOST_START = {
+    "duration_s": 40,
+    "mine.length_m": 60,
+    "mine.tunnel_m": 40,
+    "control.priors": 0,
+    "control.survey_spacing_m": 25,
+    "rates.speed_m_s": 4,
+    "rates.sightings": 0.5,
+    "rates.closures_per_min": 20,
+    "noise.closure_m": 0.02,
+    "noise.closure_rad": 0.002,
+}
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/retiring-path.md")
+
+
+@pytest.mark.parametrize("seed", [1, 2, pytest.param(5, marks=OPEN)])
+def test_closures_on_retiring_path_stay_in_use_wherever_a_contact_ends(seed):
+    table = Table(demo(2, seed, **LOST_START) | {2: []})
+    table.run_until(22.0)
+    table.isolate(2)
+    table.run_until(38.0)
+    snapshots = list(moments(table, 2, 0, seed=1))
+    assert_nothing_is_lost(snapshots)
+    assert_each_is_right(snapshots[::4], table.logs)
