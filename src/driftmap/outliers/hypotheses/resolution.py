@@ -290,9 +290,9 @@ class Resolution:
         information = place.information + place.sighted
         sigma_m = len(place.point) / np.sqrt(information) if information > 0 else place.sigma_m
         others = self._others_at(landmark, place, min(NEAR_SIGMAS * sigma_m + ASSUMED_SIGMA_M, NEAR_M))
-        return bool(len(others)) and not self._is_a_whole_track(place, others)
+        return bool(len(others)) and not self._is_a_whole_track(landmark, place, others)
 
-    def _is_a_whole_track(self, place: Place, others: Ints) -> bool:
+    def _is_a_whole_track(self, landmark: int, place: Place, others: Ints) -> bool:
         """Whether it has their spot in a sum, or on robots' paths before or after all that saw them there."""
         given, ends, own = self.given, self.growth.backbone.ends, ints(place.held + place.singles)
         is_table, is_host = given.is_table[self.claim], np.isin(given.end_node, others) & ~given.borrowed
@@ -309,11 +309,22 @@ class Resolution:
             ):
                 return True
         theirs = np.flatnonzero(is_host & ~is_table)
+        if place.information:  # The rest of its track may have been left out of the pieces.
+            own = np.union1d(own, self._rejected_at(landmark, place))
         own = own[~is_table[own] & ~given.borrowed[own] & (ends.anchor[own] > 0)]
         is_apart, hosting = np.ones(len(own), dtype=bool), ends.anchor[theirs]
         for poses in batches(ends.robots_of(hosting)):
             is_apart &= (ends.anchor[own] < hosting[poses].min()) | (ends.anchor[own] > hosting[poses].max())
-        return bool((is_apart & self.by_piece[own]).sum() >= VOUCHING or is_apart.sum() >= TWINNING)
+        return bool(np.where(self.by_piece[own], TWINNING, VOUCHING)[is_apart].sum() >= VOUCHING * TWINNING)
+
+    def _rejected_at(self, landmark: int, place: Place) -> Ints:
+        """The ends of its lone sightings that are out, and put it there."""
+        ends, state = self.growth.backbone.ends, self.growth.state
+        is_out = self.given.of_kind(Kind.DOUBTFUL) & ~self.used
+        out = np.flatnonzero((self.given.end_node == landmark) & is_out[self.claim] & ends.is_point)
+        out = out[state.frames[ends.anchor[out]] == place.frame]
+        gaps = ends.points(out, state.solution.values) - place.point
+        return out[np.linalg.norm(gaps, axis=1) < MISREAD_M]
 
     def _may_be_misread(self, landmark: int, place: Place) -> bool:
         """Whether it has only a few sightings, lone or summed, which fit another landmark."""
