@@ -39,8 +39,8 @@ where the sum came before its conditionals, the peer dropped closures that it ha
 | make stand-ins from relics too | 11 of 18 |
 | **seal the terms,** so that their sum waits while it would cost a pin | 2 of the 17 that were run |
 
-Those two are one mine. It drops 96 measurements of the path just after the sum, and in one contact a closure. The likely cause is that a sealed sum waits for a pin that a record names, but not for one that only ties raw path.
-That is open, as seed 5 of `test_retiring_in_part.py`. The price of sealing is a sum or a few of its own for each robot that retires path.
+Those two dropped the raw path just after the sum, which waited only for pins that records name. It now also waits for a pin that ties raw path, if the belief then uses more.
+Of 18 contacts in that mine and five fresh ones, one still drops one closure. That was not traced, and is open, as seed 5 of `test_retiring_in_part.py`. The price of sealing is a sum or a few of its own for each robot that retires path.
 
 ## What does not retire
 
