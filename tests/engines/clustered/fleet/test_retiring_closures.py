@@ -11,13 +11,14 @@ from driftmap.engines.clustered.wire.topics import subject_of
 from driftmap.formats import open_source
 from driftmap.model.measurements import Closure
 from driftmap.model.spans import Spans
+from tests.engines.clustered.fleet.contact import assert_nothing_is_lost, moments
 from tests.engines.clustered.fleet.table import Table, logs_in, renumbered
 
 EARLY_S, LOOK_S = 45.0, 55.0
 
 
 @cache
-def early_closures():
+def early_closures(seed=5):
     """Three robots go to and fro, and have tight closures only while the ground is new, away from priors."""
     settings = {"duration_s": 240, "mine.length_m": 80, "rates.closures_per_min": 60, "rates.in_bursts": 0.3}
     settings |= {"rates.burst_size": 8, "partitions": []}
@@ -25,7 +26,7 @@ def early_closures():
     def is_kept(m):
         return not isinstance(m, Closure) or (m.t < EARLY_S and min(m.pose, m.peer_pose) > 150)
 
-    logs = logs_in(open_source("tight-closures", robots=3, seed=5, overrides=settings))
+    logs = logs_in(open_source("tight-closures", robots=3, seed=seed, overrides=settings))
     return {robot: renumbered(filter(is_kept, log)) for robot, log in logs.items()}
 
 
@@ -96,3 +97,12 @@ def test_those_of_a_robot_that_dies_stay_in_the_evidence():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes both ends to agree a force")
 def test_and_retire_without_it():
     assert not waiting(after_a_death())[0]
+
+
+@pytest.mark.parametrize("seed", [4, 5])
+def test_a_robot_that_gets_the_withdrawals_before_the_sum_loses_none(seed):
+    table = Table(early_closures(seed) | {3: []})
+    table.run_for(LOOK_S)
+    table.isolate(3)
+    table.run_for(45.0)
+    assert_nothing_is_lost([*moments(table, 3, 0, 2, sums_last=True)])
