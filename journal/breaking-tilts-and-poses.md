@@ -12,8 +12,7 @@ during the drive and at rest. In the first three rows it did so also with a kill
 | pitches from 1.4 to π/2 | 20 | 7, all at 1.53 or more |
 | tilts in degrees | 4 | with a prior all are rejected. Without, one is kept, and once the audit could not solve that |
 | three real processes: bad queries and measurements, a tilt first, long polls, restarts, wipes, isolation | about 50 calls | 0, read by eye |
-
-Stations were not tried.
+| `stations.*` at and beyond their limits; a real control room, wiped while every vehicle is dead | 11; 1 | 0 |
 
 ## Tilts near the vertical
 
