@@ -29,3 +29,17 @@ def test_closures_on_retiring_path_stay_in_use_wherever_a_contact_ends(seed):
     snapshots = list(moments(table, 2, 0, seed=1))
     assert_nothing_is_lost(snapshots)
     assert_each_is_right(snapshots[::4], table.logs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/breaking-retirement.md")
+@pytest.mark.parametrize("seed", [5, 6])
+def test_retired_closures_stay_in_use_until_their_sum_has_come(seed):
+    settings = LOST_START | {"control.priors": 1, "duration_s": 92, "mine.length_m": 90}
+    table = Table(demo(2, seed, **settings) | {2: [], 3: [], 4: []})
+    table.run_until(40.0)
+    for robot in 2, 3, 4:
+        table.isolate(robot)
+    table.run_until(90.0)
+    snapshots = list(moments(table, 4, 0, seed=2, sums_last=True))
+    assert_nothing_is_lost(snapshots)
+    assert_each_is_right(snapshots[::4], table.logs)
