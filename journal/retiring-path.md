@@ -40,7 +40,11 @@ where the sum came before its conditionals, the peer dropped closures that it ha
 | **seal the terms,** so that their sum waits while it would cost a pin | 2 of the 17 that were run |
 
 Those two dropped the raw path just after the sum, which waited only for pins that records name. It now also waits for a pin that ties raw path, if the belief then uses more.
-Of 18 contacts in that mine and five fresh ones, one still drops one closure. That was not traced, and is open, as seed 5 of `test_retiring_in_part.py`. The price of sealing is a sum or a few of its own for each robot that retires path.
+Of 18 contacts in that mine and five fresh ones, one still dropped one measurement (seed 5 of `test_retiring_in_part.py`). The price of sealing is a sum or a few of its own for each robot that retires path.
+
+I took that one for a closure, but it was the raw step just after the sum. All the conditionals had come but the one that ties it, and a rough pin was too rough there. The choice with rough pins never waited for a tie,
+and it won by count, 2,272 to 2,268, since it could use closures on new pins. So old evidence was traded for new. Now both choices wait for a tie that no rough pin may serve (`_tied` in `choosing.py`).
+They also wait whenever that covers strictly more, even if fewer closures can be used meanwhile. The two changes were only run together.
 
 ## What does not retire
 

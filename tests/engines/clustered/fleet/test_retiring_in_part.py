@@ -17,10 +17,9 @@ LOST_START = {
     "noise.closure_m": 0.02,
     "noise.closure_rad": 0.002,
 }
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/retiring-path.md")
 
 
-@pytest.mark.parametrize("seed", [1, 2, pytest.param(5, marks=OPEN)])
+@pytest.mark.parametrize("seed", [1, 2, 5])
 def test_closures_on_retiring_path_stay_in_use_wherever_a_contact_ends(seed):
     table = Table(demo(2, seed, **LOST_START) | {2: []})
     table.run_until(22.0)
