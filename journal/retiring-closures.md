@@ -95,3 +95,7 @@ In space the growth slows to a tenth, but had not stopped. New ground there stil
 - Anchors are not folded.
 
 **Tests.** `tests/engines/clustered/fleet/test_retiring_closures.py` and `test_old_ground.py`.
+
+**A crowd that retired turned a new tunnel.** Its end, 300 m on, was 9.1 mm off (6.1 in a second seed), against 0.5 while the crowd was raw. Waiting longer, wider windows, a firmer shape at the peer
+and a more distant prior changed little. A raw closure's cavity is hardly felt, so one that retired got no second round. With that round it is 3.8 and 4.0 mm. Much of the rest was an ask's rounding, whose steps
+are now a quarter as large, at two bits a number. Crowds that are terms at once still have the looser rounds: they were 3 to 8 mm off there, before retiring existed too.
