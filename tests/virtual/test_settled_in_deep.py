@@ -7,6 +7,7 @@ from driftmap.formats import open_source
 from driftmap.virtual import VirtualFleet
 
 
+@pytest.mark.long
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pose among raw closures is 1.8 mrad off")
 def test_settled_poses_are_right_among_raw_closures_to_a_peers_first_poses():
     source = open_source("deep", robots=4, seed=94005, overrides={"duration_s": 300})
