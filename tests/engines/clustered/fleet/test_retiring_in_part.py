@@ -30,7 +30,6 @@ def test_closures_on_retiring_path_stay_in_use_wherever_a_contact_ends(seed):
     assert_each_is_right(snapshots[::4], table.logs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/breaking-retirement.md")
 @pytest.mark.parametrize("seed", [5, 6])
 def test_retired_closures_stay_in_use_until_their_sum_has_come(seed):
     settings = LOST_START | {"control.priors": 1, "duration_s": 92, "mine.length_m": 90}
