@@ -67,6 +67,11 @@ def test_inflated_error_bars_fail_even_under_a_noise_scale_that_the_data_do_not_
     assert "inflates" in converged(world, inflated).detail
 
 
+def test_with_sound_sensors_a_quarter_over_the_batch_is_inflated(world):
+    assert converged(world, [widened(s, 1.19) for s in world.answers()]).held
+    assert "inflates" in converged(world, [widened(s, 1.24) for s in world.answers()]).detail
+
+
 @pytest.mark.parametrize(("along", "across", "held"), [(4.0, 1.0, True), (4.0, 2.0, False)])
 def test_a_long_tunnel_s_error_bars_may_allow_for_its_bending_and_no_more(along, across, held):
     world = World()

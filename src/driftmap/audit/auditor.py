@@ -14,7 +14,7 @@ from driftmap.audit.batch import better_of, solve_logs
 from driftmap.audit.checks.compare import Finding, TrueValues, compare
 from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.sameness import same_belief
-from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of, redirected
+from driftmap.audit.evidence import count_of, digest_of, false_redirects, faults_of, lasts_of, redirected
 from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
 from driftmap.audit.solving.calibration import Loads, errors_of, loads_of
 from driftmap.audit.solving.normal import UnsolvableError
@@ -83,12 +83,13 @@ class Auditor:
         limits: Limits | None = None,
         desks: Desks | None = None,
         unlogged: Mapping[int, int] | None = None,
+        renamed: Mapping[int, int] | None = None,
     ) -> None:
         """Large evidence goes to `desks`: by default, `workers` of them on this machine.
 
-        `unlogged` is as in `Observations`.
+        `unlogged` is as in `Observations`. `renamed` has the old id of each drive that was given a new one.
         """
-        self._unlogged = unlogged or {}
+        self._unlogged, self._renamed = unlogged or {}, renamed or {}
         self._read, self._workers, self.limits = logs, workers, limits or Limits()
         self._say = progress or (lambda _: None)
         self.truths: Truths = (
@@ -195,6 +196,8 @@ class Auditor:
                 self.calibrate(evidence, solution)
                 findings = self._compare(list(map(whole, snapshots)), solution)
         faults = faults_of(evidence, self.logs(lasts_of(evidence)), self._unlogged)
+        redirecting = self.logs(dict(sorted(evidence.redirected[:, :2].tolist())))
+        faults += false_redirects(evidence, redirecting, self._renamed)
         for finding in findings:
             finding.faults[:0] = faults
         return findings
@@ -219,7 +222,8 @@ class Auditor:
             at = np.r_[MINE, poses, variables.landmarks(own.variables.landmark_ids)]
             return solution.triangle.columns[at].ravel(), loads_of(own, solution.state[at])
 
-        solution.errors = errors_of(solution.triangle, map(loads, self.whole_logs(evidence)), solution.fit)
+        robots = map(loads, self.whole_logs(evidence))
+        solution.errors, solution.explained = errors_of(solution.triangle, robots, solution.fit)
 
     def suspects(self, evidence: Evidence, solution: Solution) -> Suspects:
         """`solution` is the evidence's."""

@@ -122,6 +122,18 @@ def faults_of(evidence: Evidence, logs: Mapping[int, Log], unlogged: Mapping[int
     return faults
 
 
+def false_redirects(evidence: Evidence, logs: Mapping[int, Log], renamed: Mapping[int, int]) -> list[str]:
+    """A closure may follow only a drive that was renamed from the id which it names."""
+    faults = []
+    for robot, seq, new_id in evidence.redirected.tolist():
+        tables = (table for kind, table in logs[robot].tables.items() if kind in TO_PEERS)
+        if not any(renamed.get(new_id) in table.peer[table.seq == seq].tolist() for table in tables):
+            faults.append(
+                f"redirects robot {robot}'s measurement {seq} to {new_id}, with no such rename"
+            )
+    return faults
+
+
 def absent(evidence: Evidence, robot: int, last: int) -> Ints:
     """The `seq`s up to `last` that the evidence doesn't include."""
     ranges = included_of(evidence, robot)

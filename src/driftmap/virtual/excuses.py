@@ -109,7 +109,7 @@ def is_revival(fleet: VirtualFleet, before: Snapshot, after: Snapshot) -> bool:
 
 
 def lacks_forces(fleet: VirtualFleet, robot: int, forgetful: Collection[int]) -> bool:
-    """Whether it has lost notes and says so, and a closure's other end is away or has lost notes too."""
+    """Whether it has lost notes and says so, and a closure's other end is away or has lost its log."""
     group = next(group for group in groups_of(fleet.up, fleet.live_links()) if robot in group)
     if robot not in forgetful or "lack the forces" not in fleet.status(robot).reason:
         return False
@@ -118,15 +118,18 @@ def lacks_forces(fleet: VirtualFleet, robot: int, forgetful: Collection[int]) ->
         for x, n in lasts_of(fleet.engine(robot).evidence()).items()
     )
     pairs = ({owner, m.peer} for owner, log in logs for m in log if isinstance(m, Closure))
-    return any(x not in group or x in forgetful for pair in pairs if robot in pair for x in pair - {robot})
+    peers = {peer for pair in pairs if robot in pair for peer in pair - {robot}}
+    return any(peer not in group or _is_unfed(fleet, peer) for peer in peers)
+
+
+def _is_unfed(fleet: VirtualFleet, robot: int) -> bool:
+    return next(fleet.source.measurements(robot, fleet.acknowledged[robot] + 1), None) is not None
 
 
 def may_stall(fleet: VirtualFleet, auditor: Auditor, robot: int) -> bool:
     """Whether a closure in its group waits for a robot there whose lost disk was never fed again."""
     group = next(group for group in groups_of(fleet.up, fleet.live_links()) if robot in group)
-    unfed = [
-        peer for peer in group if next(fleet.source.measurements(peer, fleet.acknowledged[peer] + 1), None)
-    ]
+    unfed = [peer for peer in group if _is_unfed(fleet, peer)]
     evidence = fleet.engine(robot).evidence()
     for owner, log in auditor.logs({peer: max(fleet.acknowledged[peer], 0) for peer in group}).items():
         missing = absent(evidence, owner, fleet.acknowledged[owner])

@@ -6,14 +6,18 @@ from contextlib import suppress
 from dataclasses import replace
 
 import msgspec
+import numpy as np
 
+from driftmap.audit.checks.compare import EXACT_VARIANCE, sigma_ratios
 from driftmap.audit.observed import Answer, Query, ReadBack
 from driftmap.audit.promises import read_back
+from driftmap.model.answers import LastPoseJson, PoseJson, RobotsJson
 from driftmap.robot.errors import Refusal
 from driftmap.robot.queries import JointQuery, NearbyQuery, Place, PosesQuery, RelativeQuery, RobotsQuery
 from driftmap.robot.queries import Query as RobotQuery
 from driftmap.virtual.fleet import VirtualFleet
 
+_MOST_WIDER = 1.5
 NEARBY_M = 40.0
 
 
@@ -47,6 +51,24 @@ def newest_queries(fleet: VirtualFleet, answer: Answer) -> Iterator[Query]:
     with suppress(Refusal):
         body = fleet.query(answer.robot, RobotsQuery())
         yield Query(answer, "robots", body, peers=sorted(whole.intersection(status.peers)))
+
+
+def wide_newest_poses(fleet: VirtualFleet) -> Iterator[str]:
+    """Among settled robots, a newest pose has at most 1.5 times the sigma of its owner's full answer."""
+    settled = {robot: status for robot in fleet.up if (status := fleet.status(robot)).settled}
+    for robot, status in settled.items():
+        given: list[PoseJson | LastPoseJson] = []
+        with suppress(Refusal):
+            given.append(fleet.pose(robot))
+        with suppress(Refusal):
+            heard = msgspec.json.decode(fleet.query(robot, RobotsQuery()), type=RobotsJson).robots
+            given += [pose for pose in heard if pose.robot in settled and pose.robot in status.peers]
+        for pose in given:
+            full = fleet.engine(pose.robot).poses(pose.id, pose.id, 1)
+            if list(full.frames) == [pose.frame] and full.covariances[0].trace() > EXACT_VARIANCE:
+                ratio = sigma_ratios(np.array([pose.covariance]), full.covariances).max()
+                if ratio > _MOST_WIDER:
+                    yield f"robot {robot} gives robot {pose.robot}'s newest pose {ratio:.2f} times its sigma"
 
 
 def planner_queries(fleet: VirtualFleet, answer: Answer, draw: random.Random) -> Iterator[Query]:

@@ -1,7 +1,8 @@
 """`/v1/pose` and `/v1/robots` beside the batch solution.
 
-They may rest on an earlier solve, so until the robot is settled only their error bars are judged. Then the
-poses of the robot and of those in its reach must be the newest, near the batch's, and not much wider.
+They may rest on an earlier solve, so until the robot is settled their error bars need only be wide enough,
+and cover the batch's pose. Then the poses of the robot and of those in its reach must be the newest, and
+near the batch's.
 """
 
 from itertools import pairwise
@@ -18,7 +19,7 @@ from driftmap.model.answers import LastPoseJson, PoseJson, RobotsJson, Snapshot
 from driftmap.model.beliefs import Estimates
 
 Newest = PoseJson | RobotsJson
-_MOST_SIGMAS = 6.0  # Between a peer's pose and the batch's, by its own error bars.
+_MOST_SIGMAS = 6.0  # Between a pose and the batch's, by its own error bars.
 
 
 def poses_in(reply: Newest) -> list[PoseJson] | list[LastPoseJson]:
@@ -61,7 +62,7 @@ def note(finding: Finding, query: Query, reply: Newest, solution: Solution, unju
             note_ratios(finding, part, solution)
             if robot in bound:
                 note_distances(finding, part, solution)
-            elif robot != reply.robot and found[0] != part.origin:
+            elif found[0] != part.origin:
                 gap = (part.means - solution.means(found, part.origin))[:, : group.dim, None]
                 if (
                     sigma_ratios(

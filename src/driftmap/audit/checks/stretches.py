@@ -36,6 +36,7 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
     used = used.where(np.linspace(0, len(used) - 1, min(_SAMPLE, len(used))).astype(np.int64))
     # Where all the noise is understated, a strain must stand out from the rest, or be half of it all.
     least = max(_STRAINED * drift**2, min(_STRAINED * solution.fit, solution.cost))
+    least = max(least, solution.explained / 2)  # Biased sensors strain every step, and no one step shows why.
     is_unchecked = np.zeros(len(used), dtype=np.bool_)
     for row, residual, predicted in predictions(Kind.ODOMETRY, used, solution):
         left, axes = np.linalg.eigh(np.eye(len(residual)) - predicted)

@@ -55,8 +55,13 @@ def loads_of(problem: Problem, state: Floats) -> Loads:
     return Loads(forces.reshape(-1, forces.shape[2]), information, scores)
 
 
-def errors_of(triangle: Triangle, robots: Iterable[tuple[np.ndarray, Loads]], fit: float) -> Floats:
-    """D, by variable and coordinate. Each robot's rows are at those columns of the triangle, or at −1."""
+def errors_of(
+    triangle: Triangle, robots: Iterable[tuple[np.ndarray, Loads]], fit: float
+) -> tuple[Floats, float]:
+    """D, by variable and coordinate, and the χ² that θ explains.
+
+    Each robot's rows are at those columns of the triangle, or at −1.
+    """
     size, noise = len(triangle.pivots), max(fit, 1.0)
     unstated, parts, held, scores = np.zeros((size, _SAMPLES)), [], [], []
     for at, loads in robots:
@@ -72,14 +77,14 @@ def errors_of(triangle: Triangle, robots: Iterable[tuple[np.ndarray, Loads]], fi
 
     pulls = sparse.hstack(parts, format="csc")
     given = [pulls.T @ solved(pulls[:, [n]].toarray().ravel()) for n in range(pulls.shape[1])]
-    errors = _estimated((block_diag(*held) - given) / noise, np.concatenate(scores) / noise, len(parts))
+    errors, gain = _estimated((block_diag(*held) - given) / noise, np.concatenate(scores) / noise, len(parts))
     forces = np.hstack([pulls @ errors, unstated / _SAMPLES**0.5])
     moves = [np.append(solved(force), 0.0) for n, force in enumerate(forces.T) if force.any() or not n]
-    return np.column_stack(moves)[triangle.columns]
+    return np.column_stack(moves)[triangle.columns], gain * noise
 
 
-def _estimated(information: Floats, scores: Floats, robots: int) -> Floats:
-    """θ's mean, and then samples of its error, which are scaled to add up to its covariance."""
+def _estimated(information: Floats, scores: Floats, robots: int) -> tuple[Floats, float]:
+    """θ's mean, and then samples of its error, which are scaled to add up to its covariance; and its gain."""
     values, axes = np.linalg.eigh((information + information.T) / 2)
     count = len(scores) // robots
     lift = np.hstack([np.tile(np.eye(count), (robots, 1)), np.eye(len(scores))])  # The fleet's come first.
@@ -98,7 +103,7 @@ def _estimated(information: Floats, scores: Floats, robots: int) -> Floats:
     best: tuple[float, Floats, Floats] = 0.0, np.zeros(2 * count), np.zeros((len(lift), 1))
     while (found := min(map(weighed, _changes(best[1])), key=lambda each: each[0]))[0] < best[0]:
         best = found
-    return best[2]
+    return best[2], -best[0]
 
 
 def _changes(spreads: Floats) -> Iterator[Floats]:

@@ -66,6 +66,7 @@ class Posterior(Optimum, ABC):
     is_adrift: bool = field(default=False, kw_only=True)  # As in a `Minimum`.
     # By variable, the columns of `calibration.errors_of`. They are found only once an answer looks wide.
     errors: Floats | None = field(default=None, kw_only=True)
+    explained: float = field(default=0.0, kw_only=True)  # The χ² that those account for.
 
     @property
     @abstractmethod

@@ -99,7 +99,7 @@ class StreamedSolution(Solution):
         """
         findings, deadline_s = self._compare(snapshots, final), time.monotonic() + proving_s
         if final and self.errors is None and any(finding.is_wide for finding in findings):
-            self.errors = self.spread.errors(self.loaded(), self.fit)
+            self.errors, self.explained = self.spread.errors(self.loaded(), self.fit)
             findings = self._compare(snapshots, final)
         rows = sum(f.root.shape[0] * f.root.shape[1] for f in self.plan.iterated)
         samples = min(samples, max(_SAMPLED_ROWS // max(rows, 1), _FEWEST_SAMPLES))

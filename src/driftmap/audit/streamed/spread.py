@@ -66,7 +66,7 @@ class Spread:
         _as_rows(moves)[is_own] = _as_rows(np.concatenate([moves[:0], *ask(self._desks, pulls)]))
         return moves
 
-    def errors(self, parts: Mapping[int, Condensed], fit: float) -> Floats:
+    def errors(self, parts: Mapping[int, Condensed], fit: float) -> tuple[Floats, float]:
         """As in a posterior, by shared variable."""
         return errors_of(self.top, ((self._places[r], x.loads) for r, x in parts.items() if x.loads), fit)
 

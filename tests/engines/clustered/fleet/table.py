@@ -96,7 +96,7 @@ class Table(VirtualFleet):
         return {owner: ranges.tolist() for owner, ranges in self.snapshot(robot).evidence.included.items()}
 
     def findings(self):
-        auditor = Auditor(self.logs.get)
+        auditor = Auditor(self.logs.get, renamed=self.renamed)
         return [auditor.examine(self.snapshot(robot)) for robot in self.up]
 
     def assert_right(self, within_m=0.003, within_rad=3e-4):

@@ -4,12 +4,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor, Limits
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.wire.topics import subject_of
 from driftmap.formats import open_source
 from driftmap.model.measurements import Odometry, Sighting
 from driftmap.virtual.fleet import VirtualFleet
+from driftmap.virtual.questions import ask_all
+from tests.audit.test_drift import widened
 from tests.engines.clustered.fleet.table import Table, renumbered
 
 DRAWN = {"noise.odometry_scale_spread": 0.01, "noise.heading_bias_spread": 0.00175}
@@ -89,6 +92,27 @@ def test_so_is_one_at_a_steady_speed():
 
 def test_sound_sensors_widen_nothing():
     assert max(each.median_ratio for each in findings_of(at_rest({}))) < 1.06
+
+
+def converged(fleet, times=1.0):
+    answers = [widened(answer, times) for answer in ask_all(fleet)]
+    return promises.converged(
+        Auditor(fleet.source.measurements), answers, fleet.acknowledged, fleet.live_links()
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sigmas are 2.26 times the batch's")
+def test_nor_do_they_in_a_straight_tunnel():
+    fleet = VirtualFleet(open_source("straight", robots=4, seed=31, overrides={"duration_s": 60}), feed_s=1.0)
+    fleet.run_shift()
+    fleet.settle(30.0)
+    assert converged(fleet).held
+
+
+@pytest.mark.parametrize("seed", [1, 2, 6])
+def test_the_strain_that_biases_leave_between_sparse_tags_excuses_no_more_than_they_need(seed):
+    fleet = at_rest(DRAWN | {"tags.spacing_m": 25}, seed, robots=4)
+    assert converged(fleet).held and "inflates" in converged(fleet, 2.0).detail
 
 
 def test_the_streamed_audit_allows_what_the_plain_one_does():

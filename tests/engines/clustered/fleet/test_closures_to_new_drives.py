@@ -2,6 +2,7 @@
 
 import pytest
 
+from driftmap.audit.auditor import Auditor
 from driftmap.model.measurements import PeerSighting
 from driftmap.virtual.aims import new_drives
 from driftmap.virtual.trial import Trial
@@ -40,6 +41,10 @@ def test_they_leave_the_map_with_the_drive_and_follow_it_to_its_new_id(kind, bac
         for evidence in (table.snapshot(robot).evidence for robot in table.up):
             assert evidence.redirected.tolist() == [[2, seq, NEW_ID] for seq in seqs]
             assert not len(evidence.rejected)
+    for renamed in {}, {NEW_ID: 3}:
+        assert (
+            "no such rename" in Auditor(table.logs.get, renamed=renamed).examine(table.snapshot(1)).faults[0]
+        )
 
 
 @pytest.mark.parametrize("clock_s", [0.0, -1e9])

@@ -18,9 +18,11 @@ from driftmap.outliers.map_graph import MapGraph
 from driftmap.robot.errors import Refusal
 from driftmap.robot.queries import PosesQuery, RobotsQuery
 from driftmap.virtual import VirtualFleet
-from driftmap.virtual.questions import ask, newest_queries
+from driftmap.virtual.questions import ask, newest_queries, wide_newest_poses
+from driftmap.virtual.trial import Trial
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, demo, logs_in, renumbered
+from tests.virtual.test_search import cases_in
 
 PRIOR = PosePrior(seq=0, t=0.0, pose=0, value=[5e6, 7e5, 0.5], sigma=[0.02, 0.02, 0.002])
 
@@ -84,6 +86,30 @@ def test_the_audit_finds_a_pose_that_is_stale_moved_or_too_tight():
     assert "newest pose" in finding_with(id=lambda x: x - 1).faults[0]
     assert not finding_with(mean=lambda x: x + np.array([0.02, 0, 0])).near
     assert finding_with(covariance=lambda x: x / 2).smallest_ratio < 1
+
+
+def test_it_finds_an_unsettled_robots_own_pose_far_outside_its_error_bars():
+    table = Table(demo(2, duration_s=10))
+    table.run_until(5)
+    query, _ = newest_queries(table, answer := ask(table, 0))
+    (body := json.loads(query.body))["mean"][0] += 5.0
+    [finding] = examine_queries(Auditor(table.logs.get), [Query(answer, "pose", json.dumps(body).encode())])
+    assert "far outside" in finding.faults[0]
+
+
+def test_the_search_finds_a_settled_robots_newest_pose_too_wide(monkeypatch):
+    table = Table(demo(2, duration_s=10)).rest()
+    assert not [*wide_newest_poses(table)]
+    wide = [replace(x, covariance=(4 * np.array(x.covariance)).tolist()) for x in map(table.pose, table.up)]
+    monkeypatch.setattr(table, "pose", wide.__getitem__)
+    assert len([*wide_newest_poses(table)]) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has hundreds of times its owner's sigma")
+def test_a_peers_newest_pose_is_not_too_wide_beside_a_twin_tag():
+    [case] = [x for x in cases_in("false_measurements.json") if x.world.seed == 9104128]
+    (trial := Trial(case, "clustered")).run()
+    assert not [*wide_newest_poses(trial.fleet)]
 
 
 def test_the_newest_pose_needs_no_solve(monkeypatch):
