@@ -75,3 +75,59 @@ No existing fault test's limit, timing or seed was changed to make it pass. I fo
 - Three true closures can lose to odometry that understates its noise (7 of 9 laps), and their cover is then 12 to 60 times the batch's sigma.
 
 Both are expected failures in `tests/audit/test_false_steps.py`. Of 232 schedules that I drew with the tightened judges, one failed: in `second-lives` 726 a restart moves a pose by 0.106 mm, with roots of 8 bits or 12.
+
+## The second check: all that changed after 717b443
+
+I read the differences in the audit, the search, the scenarios and every existing test. No frozen case was changed or removed, and no old scenario's file changed.
+To test a judge I scaled the sigmas of a right answer up, and bisected for the factor at which the audit fails it. The figures are the widest median sigma that passes, over the batch's.
+
+### What I tightened
+
+| judge | at 717b443 | as I found it | now |
+| --- | --- | --- | --- |
+| sound sensors, where 1.2 was asked for | 1.5 | 1.5 | 1.2, where the audit finds no bias, no bending and noise as stated |
+| biased sensors with tags 25 m apart, where 1.5 times the need was asked for | the same rule, not measured | 52 to 126 on three seeds: the biases' strain passed for a false step's | 1.5 to 1.7. A strain counts only if it is half of the χ² that calibration explains |
+| `evidence.redirected` | no such field | believed, so an engine could hide any closure by sending it to a robot that does not exist | a fault, unless the auditor was told of that very rename |
+| an unsettled robot's `/v1/pose` | no such call | its mean was not judged | within 6 of its own sigmas of the batch's, as a peer's is |
+| a settled robot's newest poses, within 1.5 times the full answer's sigma | no such calls | claimed in a docstring, and checked in one test | the search checks it, but for fleets with a conflict or a dispute |
+| the excuse for lacking forces | none | also if the other end was in reach, and had ever lost a cache or its power | only if it is away, or has lost its log |
+| the excuse for a jumped clock after a rename | none | for a jump at any time | only for one before the rename |
+| the plain search's 3D mines | no tilts | half had tilts, which changed old seeds and makes a mine stiffer | no tilts. `--aim tilts` has them |
+
+My first rule for 1.2 was wrong twice. It failed an honest allowance for slight bending, and two public pose graphs whose sigmas are overstated (1.21 and 1.498 over the audit's bending, as in the last release). Both keep 1.5.
+
+Two real failures came to light, and each is an expected failure now.
+
+- With sound sensors, `straight` with 4 robots and seed 31 has 2.26 times the batch's sigma. The last release has 1.05. It was 1 of 27 sound runs here, and the audit failed it before I changed anything.
+- Beside a conflict or a disputed tag, a settled robot's `/v1/robots` gives a peer 3.6 to 610 times the sigma that the peer gives itself. Five frozen cases showed it.
+  The search skips that one check there, so that those cases still hold all their others.
+
+### What is still looser
+
+| judge or test | before | now | verdict |
+| --- | --- | --- | --- |
+| biased sensors (1.5% and 3 mrad/s) | 1.5, times any drift | 2.4 to 2.7, which is 1.5 times the audit's need | asked for |
+| odometry that states a tenth of its noise | about 1.5 | 9.9, where the robot has 6.2 | needed, but too generous: it widens that robot's sightings too, which its author puts at up to 2.5 times the exact need |
+| a rejected survey that is 3 m off along unchecked wheels | 1.5 | 26, where the robot has 7.9. Across them it is still 1.5 | needed, since a slip has the same data |
+| ranges alone, where a path and its tags fit mirrored together | 1.5 | those tags may cover both sides | needed (by reading) |
+| a superseded survey | a suspect, and its tag owed a dispute | neither | the interface says so, and three new faults hold it |
+| evidence that lets poses face any way | an unfinished solve could still fail a far answer | not compared | it is never reported as held |
+| the search's three new excuses | none | lacking forces, a renamed log's clock, a lone `start` | each has a limit behind it. The first does not ask whether a keeper is in reach |
+| `test_two_neighbouring_surveys_with_one_error_...` | both false surveys are rejected | a conflict, and both worlds within 2.4 sigma | right: the same kind of data must go the other way in `test_two_true_surveys_that_agree_win_...` |
+
+`newest.py` still leaves an unsettled robot's own pose unjudged if any prior or survey is rejected, and a peer's if its steps have a gap. That was 4 of some 610 poses in 26 schedules.
+An earlier solve may rightly be tighter there, but the rule also hides a false prior that is believed until the next solve, so that row stays open.
+
+Every other changed test is as strict or stricter. Four have a new input or outcome (`test_settled`, `test_promoted_closures`, the promotion in `test_closures`, and "slow" in `test_false_steps`), and each old input is now held to the better outcome.
+The new expected failures in `test_second_lives.py` are not strict, so nothing will say when they pass.
+
+### The new limits
+
+| row | verdict |
+| --- | --- |
+| a lone `start` | undecidable |
+| a closure to a pose that both drives may have | undecidable, and `evidence.redirected` says what was chosen |
+| lost forces, with the peer and the keeper away | undecidable, and the robot says `stalled`. **Open:** a separator's count is a lower bound, and old sums have none, so a robot can still say "settled" |
+| a few measurements on a running copy, with no break | undecidable at this link's rate, and `unconfirmed` says so. **Open:** a long drive whose robot dies |
+| a sharp closure near the end of a short log | undecidable for the proof's closure, of 1 mm and 0.2 mrad with rough sensors. The test compares maps and not bytes, but the count of unknowns closes that gap. **Open:** milder closures that the guard leaves out (9303494) |
+| a slide to the side against surveys; untagged path that stays raw; a short drive that understates its noise | not proved, so **open** |

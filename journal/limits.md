@@ -42,4 +42,5 @@ known issues, or one of these. The test for being here is that two worlds give a
 | case | the argument |
 | --- | --- |
 | wheels that spin unseen, against one prior or survey, or up to four closures from one spot | the data are those of sound wheels and that one false measurement, which is far more common. A stand is covered even then |
+| a closure near the end of a short log stays out, though it is less sharp than the one in the proof above | the guard acts at a quarter of the promise, so it leaves out closures for which no two such worlds are known (9303494) |
 | holders mix a long drive on a running copy, if its `t` has no break and its robot dies | a short one is a limit, above. A grid of marks would show a long one, for a few percent more bytes |

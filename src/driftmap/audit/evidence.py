@@ -128,9 +128,7 @@ def false_redirects(evidence: Evidence, logs: Mapping[int, Log], renamed: Mappin
     for robot, seq, new_id in evidence.redirected.tolist():
         tables = (table for kind, table in logs[robot].tables.items() if kind in TO_PEERS)
         if not any(renamed.get(new_id) in table.peer[table.seq == seq].tolist() for table in tables):
-            faults.append(
-                f"redirects robot {robot}'s measurement {seq} to {new_id}, with no such rename"
-            )
+            faults.append(f"redirects robot {robot}'s measurement {seq} to {new_id}, with no such rename")
     return faults
 
 
