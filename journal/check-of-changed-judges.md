@@ -115,11 +115,12 @@ Two real failures came to light, and each is an expected failure now.
 | the search's three new excuses | none | lacking forces, a renamed log's clock, a lone `start` | each has a limit behind it. The first does not ask whether a keeper is in reach |
 | `test_two_neighbouring_surveys_with_one_error_...` | both false surveys are rejected | a conflict, and both worlds within 2.4 sigma | right: the same kind of data must go the other way in `test_two_true_surveys_that_agree_win_...` |
 
-`newest.py` still leaves an unsettled robot's own pose unjudged if any prior or survey is rejected, and a peer's if its steps have a gap. That was 4 of some 610 poses in 26 schedules.
+`newest.py` still leaves an unsettled robot's own pose unjudged if any prior or survey is rejected, and a peer's if its steps have a gap. That was 4 of 590 poses in 26 schedules.
 An earlier solve may rightly be tighter there, but the rule also hides a false prior that is believed until the next solve, so that row stays open.
 
 Every other changed test is as strict or stricter. Four have a new input or outcome (`test_settled`, `test_promoted_closures`, the promotion in `test_closures`, and "slow" in `test_false_steps`), and each old input is now held to the better outcome.
 The new expected failures in `test_second_lives.py` are not strict, so nothing will say when they pass.
+One test that had no mark has one now, with its assertions unchanged: in `test_a_conditional_is_not_used_beside_path_that_it_knows_nothing_of` a tag is 216 mm off. That is an open wrong answer.
 
 ### The new limits
 
