@@ -146,6 +146,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A check of the judges, tests and limits that changed after f84919f](check-of-changed-judges.md)
 - [Breaking the verdicts](breaking-the-verdicts.md)
 - [Trying to break two logs of one id](breaking-second-lives.md)
+- [Trying to break retirement](breaking-retirement.md)
+- [Trying to break tilts, calibration, `supersedes` and the newest poses](breaking-tilts-and-poses.md)
 
 ## Designs that have been replaced
 
