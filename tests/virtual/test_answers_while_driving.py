@@ -32,7 +32,6 @@ def test_the_newest_pose_is_no_tighter_than_the_batch_just_after_a_survey():
     assert verdict.held, verdict.detail
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the age is that of the peer's earlier records")
 def test_peer_age_follows_a_survey_that_comes_ahead_of_its_path():
     settings = {"duration_s": 80, "rates.sightings": 0.5, "rates.burst_size": 4, "radio.reorder": 0.3}
     world = World("no_priors", 91015, 3, LOST_START | settings)

@@ -24,7 +24,6 @@ def test_a_piece_is_screened_once():
     assert 10 < pieces.call_count <= screenings.call_count < 1.25 * pieces.call_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="accounts and promoted closures are history")
 def test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift():
     def held_after(duration_s):
         table = Table(demo(3, **SMALL, duration_s=duration_s, **{"outliers.closures": 0.03}) | {3: []})

@@ -20,7 +20,6 @@ def test_conditionals_are_not_made_again_for_every_round_of_a_crowd(remade):
     assert len(remade) < 1.5 * table.total("pins")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each answer makes them again, on a copy")
 def test_nor_for_every_query_meanwhile(remade):
     table = crowded()
     table.run_shift()
