@@ -63,3 +63,13 @@ The checksums led the profile, but on a real disk they are cheap. Taking them fr
 
 **The whole main job** (fa7ea42, 15 minutes, seed 70419, one run on 32 idle cores) kept all five promises. It settled in 17.1 s, with 38 ms of CPU a robot-second, 80 MB and 5.4 kB a robot-second.
 Release 0.4.2 took 16.6 and 22 s, 37 and 50 ms, 72 MB and 4.7 kB on two other seeds. So the CPU is within the spread of seeds, while memory and bytes are 11% and 15% higher. The 31 to 37 s of the short shifts did not recur.
+
+## With retiring, calibration and whereabouts
+
+| the main job, one run each | seed | settled, s | floor of what was sent, s | CPU, ms | MB | kB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| fa7ea42 | 70419 | 17.1 | 6.9 | 38 | 80 | 5.41 |
+| 23628ea | 81733 | 24.2 | 9.0 | 43 | 81 | 6.15 |
+
+The seeds differ, and seeds alone have made 5 s of difference. Twenty robots of `underfold` for 120 s in virtual time took 25% more CPU than at f84919f, and sent 24% more, in one run each.
+By their own entries, the whereabouts cost 4.7% of the bytes, the logs' writers up to 3.6% and the counts of closures 1.5%. Calibration costs about 8% of the CPU.
