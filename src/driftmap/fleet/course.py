@@ -75,7 +75,7 @@ class Course:
                     async with background(watch.mid_shift(self._machine.airwaves, self._job.end_s)):
                         await self._until_quiet()
             await self._machine.end_settling()
-            record = await self._answer(asker, watch, meter)
+            record = await self._answer(asker, watch, meter, quiet_s)
             await self._reach(Stage.ANSWERED)
             await self._probe(asker, record)
             record.failures += [first_of(watch.refusals)] if watch.refusals else []
@@ -204,12 +204,12 @@ class Course:
             self._sent_since_quiet.append((self._clock.now_s, await self._machine.airwaves.sent_bytes()))
             await asyncio.sleep(max(1.0, (self._clock.now_s - quiet_s) / 8))
 
-    async def _answer(self, asker: Asker, watch: Watch, meter: Meter) -> MachineRecord:
+    async def _answer(self, asker: Asker, watch: Watch, meter: Meter, quiet_s: float) -> MachineRecord:
         self._progress.show("saving the answers")
         airwaves, feeding, folder = self._machine.airwaves, self._feeding, self._job.folder
         robots = self._crew.in_state("running", "starting")
         record = MachineRecord(acknowledged=dict(feeding.acknowledged), cuts=list(self._machine.cuts))
-        answers = asyncio.gather(*(asker.look(robot, feeding.acknowledged[robot]) for robot in robots))
+        answers = asyncio.gather(*(asker.last_look(r, feeding.acknowledged[r], quiet_s) for r in robots))
         sent_bytes, record.answers = await asyncio.gather(airwaves.sent_bytes(), answers)
         save_samples(record.answers, folder.answer, folder)
         at_quiet = self._sent_since_quiet[0][1]

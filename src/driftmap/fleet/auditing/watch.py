@@ -152,6 +152,15 @@ class Asker:
             self._looks[robot] = after.belief_version, sample
         return sample
 
+    async def last_look(self, robot: int, acknowledged: int, quiet_s: float) -> Sample:
+        """A wiped robot may fetch its map for as long as promise 4 allows, even in a run that is shorter."""
+        while True:
+            sample = await self.look(robot, acknowledged)
+            is_fetching = sample.number is None and FETCHING_MAP in self.refusals[robot]
+            if not is_fetching or self.clock.now_s + LEAST_POLL_S >= quiet_s + SETTLE_LIMIT_S:
+                return sample
+            await self.clock.sleep_until(self.clock.now_s + LEAST_POLL_S)
+
     async def current(self, robot: int) -> Sample:
         """The robot's last snapshot if its belief is still that, and otherwise a new one."""
         pulse, (version, sample) = await self.pulse(robot), self._looks.get(robot, ("", None))
