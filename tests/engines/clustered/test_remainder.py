@@ -44,6 +44,14 @@ def test_the_pieces_that_it_is_cut_into_bend_as_the_measurements_would(dim, kept
     assert worst < 0.0002 and least > 0.995 and most < 1.005
 
 
+@pytest.mark.parametrize("dim", [2, 3])
+def test_a_piece_of_single_steps_needs_no_cut(dim):
+    log = bent(dim, [])[0][:5]
+    owner = cut_short(dim, log, 3, [1])
+    assert 1 in owner.last_step.issued.variables() and owner.covered() == list(range(len(log)))
+    assert not owner.last_step.drafts
+
+
 def cut_among_tags(dim, spacing_m, step_m, share):
     """The log ends with a step, so far into the longest piece. The sightings from that pose are lost."""
     log = with_prior(dim, drive(dim, 200, step_m=step_m, spacing_m=spacing_m))

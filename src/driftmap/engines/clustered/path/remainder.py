@@ -20,7 +20,7 @@ from driftmap.engines.clustered.path.expansion import expanded_at
 from driftmap.engines.clustered.path.issued import RawPiece
 from driftmap.engines.clustered.wire import pieces, rounding
 from driftmap.engines.clustered.wire.pieces import Expansion, Piece
-from driftmap.gaussian.factor import Factor, Kind
+from driftmap.gaussian.factor import Factor
 from driftmap.gaussian.message import with_up
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
@@ -101,8 +101,9 @@ def remainder(piece: RawPiece, logged: Chain, last_seq: int) -> Draft | None:
     """`logged` goes from the piece's anchor to the log's end, which is at that seq."""
     group, old, (anchor, end) = logged.group, piece.draft, logged.poses[[0, -1]].tolist()
     said = pieces.statements(group, 0, old.first, old.last, old.body)[0]
-    whole = said.claim.factor if said.claim and said.claim.kind is Kind.PIECE else None
-    if not (said.claim and whole and whole.poses and whole.anchor[1] == anchor < end < old.last):
+    if not (said.claim and (whole := said.claim.factor) and whole.cubic is not None):
+        return None  # Its measurements are single, so every pose is a variable already.
+    if not (whole.poses and whole.anchor[1] == anchor < end < old.last):
         return None
     used = without(said.cover.ranges, ranges_of(said.cover.rejected))
     logged = logged.keeping(within(used, logged.sightings.seqs)).tilted(
