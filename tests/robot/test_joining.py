@@ -108,3 +108,12 @@ def test_a_crowd_that_names_only_one_relay_is_joined_in_seconds():
                         if books[other].welcomes(sender):
                             nodes[robot].receive(nodes[other].beacon, now_s)
     assert len(nodes[0].reachable) == 41
+
+
+def test_the_log_names_a_refused_peer_once_and_strangers_cannot_fill_it(caplog):
+    caplog.set_level("INFO")
+    book = AddressBook(0, {})
+    for port in (1, 1, 1, *range(2, 1000)):
+        book.hear(Sender(5, 7, "none"), ("127.0.0.1", port), 0.0)
+    assert len(caplog.messages) == len(set(caplog.messages)) == MOST_REFUSED
+    assert caplog.messages[0].startswith("robot 5 at 127.0.0.1:1 is refused") and "key" in caplog.messages[0]

@@ -6,6 +6,7 @@ before. A stray copy may thus add an address, but never displaces one: that take
 the robot is heard elsewhere, or a new life of it.
 """
 
+import logging
 from collections.abc import Mapping
 
 from driftmap.exchange.links.greeter import Sender, carries_no_news
@@ -14,6 +15,7 @@ from driftmap.robot.settings import Address
 
 FORGET_AFTER_S = 30.0  # Three keep-alives of the idlest session.
 MOST_ADDRESSES = 4  # Of each kind, for one robot.
+_LOG = logging.getLogger(__name__)
 MOST_REFUSED = 16  # Anybody can send what is refused.
 _FOREIGN = "it has another fleet key, or another release"
 _TWIN = "two running robots have this id"
@@ -78,8 +80,11 @@ class AddressBook:
         return "; ".join(reasons)
 
     def _refuse(self, robot: int, address: Address, why: str, now_s: float) -> None:
+        entry, listed = Refused(robot, _text(address), why), self.refused(now_s)
+        if entry.address not in (x.address for x in listed) and len(listed) < MOST_REFUSED:
+            _LOG.info("robot %s at %s is refused: %s", robot, entry.address, why)
         self._refused.pop(address, None)
-        self._refused[address] = now_s, Refused(robot, _text(address), why)
+        self._refused[address] = now_s, entry
         if len(self._refused) > MOST_REFUSED:
             del self._refused[next(iter(self._refused))]
 

@@ -10,7 +10,7 @@ from bisect import bisect_left, bisect_right
 from codecs import BOM_UTF8
 from collections.abc import Sequence
 from functools import partial
-from typing import get_args
+from typing import get_args, overload
 
 import msgspec
 
@@ -48,6 +48,12 @@ class _Numbered(msgspec.Struct, gc=False):
     seq: int | float
 
 
+class _Headed(_Numbered, gc=False):
+    kind: str
+    t: float
+
+
+_decode_headed = msgspec.json.Decoder(list[_Headed]).decode
 _decode_numbered = msgspec.json.Decoder(list[_Numbered]).decode
 _decode_measurement = partial(decode_object, msgspec.json.Decoder(Measurement))
 _decode_plain = msgspec.json.Decoder(list[Measurement]).decode
@@ -66,7 +72,24 @@ def decode_measurements(body: bytes) -> list[Measurement]:
         return list(map(_decode_measurement, split_array(body)))
 
 
-def parse_batch(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]]:
+class Decoded(Sequence[Measurement]):
+    """Valid texts, which are decoded as they are read. All at once they would take ten times their size."""
+
+    def __init__(self, texts: list[msgspec.Raw]) -> None:
+        self._texts = texts
+
+    def __len__(self) -> int:
+        return len(self._texts)
+
+    @overload
+    def __getitem__(self, at: int) -> Measurement: ...
+    @overload
+    def __getitem__(self, at: slice) -> "Decoded": ...
+    def __getitem__(self, at: int | slice) -> "Measurement | Decoded":
+        return Decoded(self._texts[at]) if isinstance(at, slice) else _decode_measurement(self._texts[at])
+
+
+def parse_batch(body: bytes) -> tuple[Sequence[Measurement], list[msgspec.Raw]]:
     """The checked measurements of a JSON array, and the text of each."""
     body = body.removeprefix(BOM_UTF8)
     return (_parse_plain(body) if len(body) <= _PLAIN_BYTES else None) or _parse_each(body)
@@ -89,10 +112,11 @@ def _parse_plain(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]] | N
     return (measurements, texts) if max(map(len, texts), default=0) <= MAX_MEASUREMENT_BYTES else None
 
 
-def _parse_each(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]]:
+def _parse_each(body: bytes) -> tuple[Sequence[Measurement], list[msgspec.Raw]]:
+    is_small = len(body) <= _PLAIN_BYTES
     try:
         # This stops at the first stray item, before a body of millions of them has filled the memory.
-        numbered = _decode_numbered(body)
+        (_decode_numbered if is_small else _decode_headed)(body)
         texts = split_array(body)
     except msgspec.ValidationError as error:
         raise InputError(f"the body must be a JSON array of measurements: {error}") from None
@@ -101,12 +125,14 @@ def _parse_each(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]]:
     except RecursionError:
         raise InputError(f"the body is nested more than {MAX_DEPTH} deep") from None
     measurements = []
-    for item, text in zip(numbered, texts, strict=True):
+    for text in texts:
         try:
-            measurements.append(_parse(text))
+            measurement = _parse(text)
         except (InputError, msgspec.DecodeError, UnicodeError) as error:
-            raise InputError(f"seq {item.seq}: {error}") from None
-    return measurements, texts
+            raise InputError(f"seq {msgspec.json.decode(text, type=_Numbered).seq}: {error}") from None
+        if is_small:
+            measurements.append(measurement)
+    return measurements if is_small else Decoded(texts), texts
 
 
 def _parse(text: msgspec.Raw) -> Measurement:

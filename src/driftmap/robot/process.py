@@ -1,6 +1,7 @@
 """A real robot: an event loop for HTTP, the log and UDP, and one more thread for the engine."""
 
 import asyncio
+import logging
 import secrets
 import signal
 import socket
@@ -50,6 +51,8 @@ def serve(
         raise InputError(f"a robot's id is a whole number from 0, not {settings.robot}")
     if settings.relay is not None and settings.peers:
         raise InputError("a robot talks either to a relay or to its peers, not to both")
+    logging.basicConfig(format="%(asctime)s %(message)s")
+    logging.getLogger("driftmap").setLevel(logging.INFO)
     tune_memory()
     process = _Process(settings, on_ready, clock or Clock())
     selector = TurnTakingSelector(process.can_wait)

@@ -1,6 +1,7 @@
 """A relay: a fixed radio that passes on what it hears, measures nothing, and solves only if asked."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import replace
 
 import msgspec
@@ -37,8 +38,8 @@ class RelayFront(Front):
         return replace(super().take_inbox(now_s), is_asked=is_asked)
 
     def _new_among(
-        self, measurements: list[Measurement], texts: list[msgspec.Raw]
-    ) -> tuple[list[Measurement], list[msgspec.Raw]]:
+        self, measurements: Sequence[Measurement], texts: list[msgspec.Raw]
+    ) -> tuple[Sequence[Measurement], list[msgspec.Raw]]:
         new = super()._new_among(measurements, texts)
         if new[0]:
             raise Refusal(409, "this robot is a relay, which measures nothing", self.acknowledged)

@@ -265,3 +265,11 @@ def test_a_boundary_ends_once_all_that_it_needs_is_in_its_own_sum():
     [held] = robot.holdings.sums.values()
     assert had_boundary
     assert [len(held.account(side).ranges) + len(held.account(side).needs) for side in (0, 1)] == [1, 0]
+
+
+def test_the_log_says_once_why_a_sum_is_dropped(caplog):
+    caplog.set_level("INFO")
+    holdings = Holdings(0)
+    holdings.add([sum_of(0xA, [share_by(0, 0, 9)]), sum_of(0xB, [share_by(0, 0, 99), share_by(2, 0, 99)])])
+    holdings.annul((0xC, 0))
+    assert caplog.messages == ["10 measurements of sum a are dropped: another sum has some of the same"]
