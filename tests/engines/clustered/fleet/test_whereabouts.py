@@ -13,7 +13,8 @@ from driftmap.audit.observed import Query
 from driftmap.engines.clustered.wire.states import State
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
 from driftmap.formats import open_source
-from driftmap.model.measurements import Odometry, PosePrior, Start, Survey
+from driftmap.geometry import GROUPS
+from driftmap.model.measurements import Odometry, PosePrior, Sighting, Start, Survey
 from driftmap.outliers.map_graph import MapGraph
 from driftmap.robot.errors import Refusal
 from driftmap.robot.queries import PosesQuery, RobotsQuery
@@ -105,11 +106,30 @@ def test_the_search_finds_a_settled_robots_newest_pose_too_wide(monkeypatch):
     assert len([*wide_newest_poses(table)]) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has hundreds of times its owner's sigma")
 def test_a_peers_newest_pose_is_not_too_wide_beside_a_twin_tag():
     [case] = [x for x in cases_in("false_measurements.json") if x.world.seed == 9104128]
     (trial := Trial(case, "clustered")).run()
     assert not [*wide_newest_poses(trial.fleet)]
+
+
+def moved(log, tag, from_pose, by_m):
+    def seen(m):
+        group = GROUPS[len(m.value)]
+        point = group.cartesian(np.array(m.value)) + by_m * np.eye(group.dim)[0]
+        return replace(m, value=group.polar(point)[0].tolist())
+
+    return [
+        seen(m) if isinstance(m, Sighting) and m.landmark == tag and m.pose >= from_pose else m for m in log
+    ]
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("by_m", [0.3, 2.0])
+@pytest.mark.parametrize("from_pose", [100, 250, 290, 301, 310, 330])
+def test_nor_beside_one_that_moves_just_before_the_peer_stops(dim, by_m, from_pose):
+    table = Table({0: moved(drive(dim, 340, reach_m=15), 2, from_pose, by_m), 1: []}).rest()
+    assert_judged_right(table)
+    assert not [*wide_newest_poses(table)]
 
 
 def test_the_newest_pose_needs_no_solve(monkeypatch):

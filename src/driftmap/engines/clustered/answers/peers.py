@@ -10,27 +10,27 @@ from scipy.linalg import block_diag
 
 from driftmap.engines.clustered.answers.lead_ins import in_stretches
 from driftmap.engines.clustered.path.locating import SHARE
+from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.wire import whereabouts as wire
 from driftmap.engines.clustered.wire.lineage import name_of
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
 from driftmap.gaussian.factor import MINE, frame_name
 from driftmap.geometry import Group
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import LastPose
 from driftmap.model.messages import Change
 from driftmap.outliers.belief import Belief
 
 _KEPT = 3  # States of each life. A state may overtake the term that brings its tags.
 _NUDGE = 1e-5
-_ANY = 2**62
+Anonymous = Sequence[tuple[int, int, int, int, int]]  # Robot, first seq, last seq, tag and the belief's id.
 
 
 class Word(NamedTuple):
     robot: int
     said: Whereabouts
     heard_s: float
-    seq: int  # The last that its owner had shared by then.
 
 
 class Heard:
@@ -63,8 +63,7 @@ class Heard:
                 state = State.from_bytes(body, with_where=True)
                 if state.where and robot != own and name_of(robot, life) not in outcasts:
                     rank = -state.where.pose, -(state.done.measurements if state.done else -1)
-                    word = Word(robot, state.where, heard_s, max(state.marks, default=_ANY))
-                    found[robot].append((rank, word))
+                    found[robot].append((rank, Word(robot, state.where, heard_s)))
         return {
             x: _dated([word for _, word in sorted(some, key=lambda x: x[0])]) for x, some in found.items()
         }
@@ -89,26 +88,33 @@ class _Hung(NamedTuple):
     plumbs: Floats  # If it follows the direction up: the pose whose z axis that is.
 
 
-def last_poses(group: Group, belief: Belief, anonymous: Ints, words: dict[int, list[Word]]) -> list[LastPose]:
-    """The first of each robot's words that the belief can place. `anonymous` is as in its accounts."""
+def last_poses(
+    group: Group, belief: Belief, anonymous: Anonymous, used: Coverage, words: dict[int, list[Word]]
+) -> list[LastPose]:
+    """The first of each robot's words that the belief can place."""
     alike = defaultdict(list)
     for some in words.values():
-        if found := next(filter(None, (_hung(group, belief, anonymous, word) for word in some)), None):
+        if found := next(filter(None, (_hung(group, belief, anonymous, used, word) for word in some)), None):
             frame, hung = found
             alike[frame, len(hung.pins), len(hung.points), len(hung.plumbs)].append(hung)
     poses = (pose for (frame, *_), some in alike.items() for pose in _placed(group, belief, frame, some))
     return sorted(poses, key=lambda pose: pose.robot)
 
 
-def _hung(group: Group, belief: Belief, anonymous: Ints, word: Word) -> tuple[int, _Hung] | None:
-    said, own = word.said, anonymous[(anonymous[:, 0] == word.robot) & (anonymous[:, 1] <= word.seq)]
-    own = own[own[:, 2] >= word.seq - said.seqs] if word.seq < _ANY else own
+def _hung(
+    group: Group, belief: Belief, anonymous: Anonymous, used: Coverage, word: Word
+) -> tuple[int, _Hung] | None:
+    said, seen = word.said, dict(zip(word.said.tags, word.said.seen, strict=False))
     if len(said.offset) not in (0, group.dof):
         return None
-    private = dict(own[own[:, 2].argsort(), 3:].tolist())
+    private = {
+        tag: name
+        for robot, first, last, tag, name in anonymous
+        if robot == word.robot and first <= seen.get(tag, -1) <= last
+    }
     pin = said.pin if said.offset else said.pose
     pins = np.array([[] if pin is None else [pin]], dtype=np.int64)
-    tags = np.array([[private.get(tag, tag) for tag in said.tags if tag != wire.UP]], dtype=np.int64)
+    tags = np.array([[private.get(tag, tag) for tag in seen]], dtype=np.int64)
     if (frame := int(belief.frames_of(word.robot, pins, tags)[0])) < 0:
         return None
     plumbs = [belief.plumb_of(belief.origin_of(frame))] * (wire.UP in said.tags)
@@ -116,11 +122,9 @@ def _hung(group: Group, belief: Belief, anonymous: Ints, word: Word) -> tuple[in
         return None
     believed, points, covariance = (column[0] for column in belief.groups(word.robot, pins, tags, plumbs))
     hung = _Hung(word, believed, points, covariance, belief.poses(plumbs))
-    elsewhere = belief.ambiguity(tags[0], belief.origin_of(frame))  # It may have seen a tag's other place.
-    for at in np.flatnonzero(tags[0] < 0).tolist():
-        if said.tags[at] in belief.disputed:
-            elsewhere[at] += belief.ambiguity(said.tags[at : at + 1], belief.origin_of(frame))[0]
-    if elsewhere.any():
+    # A sighting that the belief doesn't have yet may be of a tag's other place.
+    if (is_ahead := ~used.covers(word.robot, said.seen)).any():
+        elsewhere = belief.ambiguity([*seen], belief.origin_of(frame)) * is_ahead[:, None, None]
         of_tags = slice(pins.size * group.dof, pins.size * group.dof + points.size)
         covariance[of_tags, of_tags] += block_diag(*elsewhere)
     return frame, hung
@@ -154,7 +158,7 @@ def _placed(group: Group, belief: Belief, frame: int, some: Sequence[_Hung]) -> 
         covariance *= belief.noisy.get(robot, 1.0) ** 2
     axes = group.along_frame_axes(means)
     wide = belief.widened(means, axes @ (plain + plain.mT) / 2 @ axes.mT, origin, hosts)
-    for (robot, said, heard_s, _), mean, covariance in zip(words, means, wide, strict=True):
+    for (robot, said, heard_s), mean, covariance in zip(words, means, wide, strict=True):
         for doubt in in_stretches(robot, belief, dim):
             covariance += doubt.variances(np.array([said.pose]), mean[None], dof)[0]
         yield LastPose(robot, said.pose, said.t, said.taken_s, heard_s, frame_name(origin), mean, covariance)

@@ -54,8 +54,8 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
     stated = _in_frames(window, frames, poses)
     places = group.to_local(frames[:, None], points[:, order]).reshape(len(points), -1)
     above = wire.LEVER_M * (ups @ group.rotation(frames)).reshape(len(ups), -1)
-    pin, seqs = int(window.poses[0]) if window.first_pinned else None, window.chain.seqs
-    bare = bare._replace(pin=pin, seqs=int(np.ptp(seqs)) if len(seqs) else 0)
+    bare, seen = bare._replace(pin=int(window.poses[0]) if window.first_pinned else None), 0 * order
+    np.maximum.at(seen, window.chain.tracks, window.chain.sightings.seqs)
     for count in range(0 if window.first_pinned else group.dim, len(order) + 1):
         said = bare._replace(tags=(*window.landmarks[order[:count]].tolist(), *[wire.UP] * ups.shape[1]))
         some = np.hstack([places[:, : count * group.dim], above])
@@ -64,6 +64,7 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
         left_out = (offsets[1:] - offsets[0]) / _NUDGE
         if np.linalg.norm(left_out, axis=0).max() <= _LEFT_OUT_M:
             break
+    said = said._replace(seen=(*seen[order[:count]].tolist(),))
     said = said._replace(offset=tuple(np.rint(offsets[0] / wire.STEP_M).astype(int).tolist()))
     return _with_noise(window, said, stated[0], left_out)
 

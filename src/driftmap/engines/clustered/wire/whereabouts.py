@@ -58,7 +58,7 @@ class Whereabouts(NamedTuple):
     skews: Numbers = ()
     gains: Numbers = ()  # By the pose's coordinate, then by the tags' coordinates that the frame leaves free.
     pin: int | None = None
-    seqs: int = 0  # It rests on the sightings among so many of the last that its owner had shared.
+    seen: Numbers = ()  # The seq of each tag's last sighting, which says which of two places is meant.
 
     @property
     def taken_s(self) -> float:
@@ -74,15 +74,16 @@ class Whereabouts(NamedTuple):
         gains = np.reshape(self.gains or np.zeros(group.dof * len(free)), (group.dof, len(free)))
         return GAIN_STEP * gains @ free
 
-    def columns(self, shift_s: int) -> list[list[int]]:
+    def columns(self, shift_s: int, seq: int) -> list[list[int]]:
         """The time is exact: it is in milliseconds, and then in the last bits that differ."""
         ms = round(min(max(1000 * self.t, -_LATEST_MS), _LATEST_MS))
         last_bits = np.diff(np.array([ms / 1000, self.t]).view(np.int64)).tolist()
         tags, since_ms = gaps(self.tags).tolist(), min(1000 * shift_s + 1000, _LATEST_MS) - ms
         columns = [
-            [self.pose, since_ms, self.seqs, *self.offset, *tags[:1]],
+            [self.pose, since_ms, *self.offset, *tags[:1]],
             [self.ticks],
             [*last_bits, *self.sizes, *tags[1:]],
+            [seq - seen for seen in self.seen],
             [*self.skews],
             [*self.gains],
             [] if self.pin is None else [self.pose - self.pin],
@@ -92,14 +93,14 @@ class Whereabouts(NamedTuple):
         return columns
 
     @classmethod
-    def of_columns(cls, columns: list[list[int]], shift_s: int) -> "Whereabouts":
-        (pose, since_ms, seqs, *large), (ticks,), (last_bits, *small) = columns[:3]
-        skews, gains, back = (columns + [[]] * 3)[3:6]
+    def of_columns(cls, columns: list[list[int]], shift_s: int, seq: int) -> "Whereabouts":
+        (pose, since_ms, *large), (ticks,), (last_bits, *small) = columns[:3]
+        ago, skews, gains, back = (columns + [[]] * 4)[3:7]
         rounded = np.array([(min(1000 * shift_s + 1000, _LATEST_MS) - since_ms) / 1000])
         t, dof = (rounded.view(np.int64) + last_bits).view(np.float64).item(), len(large) // 3 * 3
         tags = np.cumsum(np.array(large[dof:] + small[dof:], np.int64)).tolist()
         numbers = (*large[:dof],), (*small[:dof],), (*tags,), (*skews,), (*gains,)
-        return cls(pose, t, ticks, *numbers, pose - back[0] if back else None, seqs)
+        return cls(pose, t, ticks, *numbers, pose - back[0] if back else None, (*(seq - n for n in ago),))
 
 
 def placed(group: Group, frames: Floats, points: Floats, offsets: Floats, slopes: Floats) -> Floats:
