@@ -73,3 +73,5 @@ Release 0.4.2 took 16.6 and 22 s, 37 and 50 ms, 72 MB and 4.7 kB on two other se
 
 The seeds differ, and seeds alone have made 5 s of difference. Twenty robots of `underfold` for 120 s in virtual time took 25% more CPU than at f84919f, and sent 24% more, in one run each.
 By their own entries, the whereabouts cost 4.7% of the bytes, the logs' writers up to 3.6% and the counts of closures 1.5%. Calibration costs about 8% of the CPU.
+
+Run alternately on an idle machine, 400 robots for 100 s settled in 19.8, 18.3 and 17.7 s at 717b443, and in 19.4, 20.2 and 18.5 s at 21ff7821, with 12% more CPU and 11% more bytes. All six runs kept all five promises.
