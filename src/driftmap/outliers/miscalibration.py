@@ -113,7 +113,7 @@ class Miscalibration:
         scores = (self._jacobian.T @ force @ moves)[:-1] - force[:first] @ offsets
         information[0, 0] += lengths @ of_tables
         scores[0] -= lengths @ force
-        means, root = _posterior(information / noise, scores / noise, kinds)
+        means, root = _posterior(information / noise, scores / noise, kinds, bool(bias.any()))
         self.correction = Correction(stated.known + offsets @ means, means[0] * _STRETCH, flaws[:, 0])
         self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
         self._stretch = stated.likely[:, 0] / _STRETCH
@@ -162,8 +162,12 @@ def _unknowns(stated: _Stated, information: csr_array, force: Floats, most: int)
     return offsets, np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS)
 
 
-def _posterior(information: Floats, scores: Floats, kinds: Ints) -> tuple[Floats, Floats]:
-    """The mean and a root of the covariance, under the spreads that explain the scores best."""
+def _posterior(information: Floats, scores: Floats, kinds: Ints, is_shown: bool) -> tuple[Floats, Floats]:
+    """The mean and a root of the covariance, under the spreads that explain the scores best.
+
+    Unless an owner has shown an error, cameras agree with wheels. A stretch then takes an error in both.
+    """
+    prices = _PRICE * np.tile([1 if is_shown else 2, 1, 1], 2)
     if not (np.isfinite(information).all() and np.isfinite(scores).all()):
         return np.zeros(len(kinds)), np.empty((len(kinds), 0))
     values, axes = np.linalg.eigh((information + information.T) / 2)
@@ -174,7 +178,7 @@ def _posterior(information: Floats, scores: Floats, kinds: Ints) -> tuple[Floats
         sigmas = cases[:, kinds]
         scaled = np.eye(len(kinds)) + information * sigmas[:, None] * sigmas[:, :, None]
         means = sigmas * np.linalg.solve(scaled, (sigmas * scores)[..., None])[..., 0]
-        costs = np.linalg.slogdet(scaled)[1] - means @ scores + _PRICE * (cases > 0).sum(axis=1)
+        costs = np.linalg.slogdet(scaled)[1] - means @ scores + (cases > 0) @ prices
         if not costs[best := np.round(costs, 2).argmin()] < costs[0]:  # Without tags, two kinds tie.
             return means[0], sigmas[0, :, None] * np.linalg.inv(np.linalg.cholesky(scaled[0])).T
         spreads = cases[best]

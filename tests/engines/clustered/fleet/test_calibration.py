@@ -101,7 +101,6 @@ def converged(fleet, times=1.0):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sigmas are 2.26 times the batch's")
 def test_nor_do_they_in_a_straight_tunnel():
     fleet = VirtualFleet(open_source("straight", robots=4, seed=31, overrides={"duration_s": 60}), feed_s=1.0)
     fleet.run_shift()
