@@ -1,13 +1,18 @@
 """Roll and pitch, as the direction in which a pose sees the mine's z axis. Leading axes are a batch.
 
 For Rz(yaw) Ry(pitch) Rx(roll), that *up* is (−sin pitch, sin roll cos pitch, cos roll cos pitch).
+
+Roll has no meaning where the pose points straight up or down. So a tilt that reads nearly so is compared by
+the two angles from its own up, along and across its meridian. Roll's sigma counts as at the rim of that cone.
 """
 
 import numpy as np
 from scipy.spatial.transform import Rotation
 
-from driftmap.geometry.group import TINY, matrix_of, vector_of, wrapped
+from driftmap.geometry.group import TINY, matrix_of, times, vector_of, wrapped
 from driftmap.model.arrays import Floats
+
+_STEEP = 0.2  # The cosine of the pitch at that rim, which is 11.5° from the vertical.
 
 
 def up_of(tilt: Floats) -> Floats:
@@ -23,17 +28,28 @@ def tilt_of(up: Floats) -> Floats:
 
 def tilt_residual(up: Floats, measured: Floats) -> tuple[Floats, Floats, Floats]:
     """The wrapped differences, and their Jacobians for a turn of the pose and for `up`, in its frame."""
+    residual, for_up = wrapped(tilt_of(up) - measured), _slopes(up)
+    if (is_steep := np.abs(np.cos(measured[..., 1])) < _STEEP).any():
+        roll, own = measured[is_steep, 0], up_of(measured[is_steep])
+        across = vector_of(0 * roll, np.cos(roll), -np.sin(roll))
+        axes, scales = np.stack([np.cross(across, own), across, own], axis=1), np.array([1 / _STEEP, 1.0])
+        seen = times(axes, up[is_steep])
+        residual[is_steep], for_up[is_steep] = scales * tilt_of(seen), scales[:, None] * _slopes(seen) @ axes
+    return residual, np.cross(for_up, up[..., None, :]), for_up
+
+
+def _slopes(up: Floats) -> Floats:
+    """Of `tilt_of`."""
     x, y, z = up[..., 0], up[..., 1], up[..., 2]
     across_square = y * y + z * z + TINY
     across = np.sqrt(across_square)
     fall = x / (across * (across_square + x * x))
-    for_up = matrix_of(
+    return matrix_of(
         3,
         *(0.0, z / across_square, -y / across_square),
         *(-across / (across_square + x * x), y * fall, z * fall),
         *(0.0, 0.0, 0.0),
     )[..., :2, :]
-    return wrapped(tilt_of(up) - measured), np.cross(for_up, up[..., None, :]), for_up
 
 
 def level_axes(up: Floats) -> Floats:

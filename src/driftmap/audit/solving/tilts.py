@@ -13,10 +13,25 @@ from driftmap.geometry.group import wrapped
 from driftmap.model.arrays import Floats, Ints
 
 UP = np.array([0.0, 0.0, 1.0])
+_CONE = 0.2  # A reading whose pitch has a smaller cosine is compared as docs/api.md says of steep tilts.
 
 
 def linearised(poses: Floats, measured: Floats) -> tuple[Floats, Floats]:
-    """The residuals, and their Jacobians: the rates of the Euler angles for a turn about the pose's axes."""
+    """The residuals and Jacobians. A steep reading counts as a level one from a sensor that is so turned."""
+    residuals, slopes = _by_euler_angles(poses, measured)
+    if len(steep := np.flatnonzero(np.abs(np.cos(measured[:, 1])) < _CONE)):
+        mount, gains = Rotation.from_euler("xy", measured[steep]), np.array([1 / _CONE, 1.0])
+        sensors = np.hstack(
+            [poses[steep, :3], (Rotation.from_quat(poses[steep, 3:]) * mount.inv()).as_quat()]
+        )
+        angles, rates = _by_euler_angles(sensors, np.zeros(2))
+        residuals[steep] = gains * angles
+        slopes[steep, :, 3:] = gains[:, None] * rates[..., 3:] @ mount.as_matrix()
+    return residuals, slopes
+
+
+def _by_euler_angles(poses: Floats, measured: Floats) -> tuple[Floats, Floats]:
+    """The Jacobians are the angles' rates for a turn about the pose's axes."""
     x, y, z, w = poses[:, 3:].T
     sine, side, top = 2 * (w * y - x * z), 2 * (w * x + y * z), 1 - 2 * (x * x + y * y)
     roll, pitch = np.arctan2(side, top), np.arctan2(sine, np.hypot(side, top))

@@ -15,9 +15,7 @@ def still_open(*values, reason):
 
 
 @pytest.mark.parametrize("has_prior", [True, False])
-@pytest.mark.parametrize(
-    "pitch", [-1.2, still_open(-1.55, reason="roll is far from linear near the vertical")]
-)
+@pytest.mark.parametrize("pitch", [-1.2, -1.55, 1.37, np.pi / 2])
 def test_a_steep_drive_with_tilts_is_at_the_batch_and_no_tighter(pitch, has_prior):
     start = GROUP.exp(np.array([0, 0, 0, 0, pitch, 0]))
     for seed in range(3):
