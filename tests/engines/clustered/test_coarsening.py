@@ -123,7 +123,7 @@ def test_any_accounts_come_back_however_their_increments_are_grouped(seed):
         for got, wanted in zip(total.gains.account(side), sums.accounted(some), strict=True):
             assert np.array_equal(got, wanted)
         account = held.account(side) if side else held.account(side)._replace(needs=held.tallies)
-        assert all(map(np.array_equal, account, total.gains.account(side)))
+        assert all(map(np.array_equal, (*account.lists, *account[4:]), total.gains.account(side)))
 
 
 def test_a_closure_that_fills_a_gap_costs_under_half_a_byte():

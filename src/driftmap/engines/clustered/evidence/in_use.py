@@ -29,13 +29,19 @@ class InUse:
         self._choice, self._held, self._number = choice, held, next(_BELIEFS)
 
     @cached_property
-    def _without_terms(self) -> Coverage:
-        items, sums = self._choice.items, self._choice.holdings.sums
-        rows = [item.account.rejected if item.shape else item.account.ranges for item in items]
-        return Coverage.of_all([*rows, *(sums[x].account(side).rejected for x, side in self._choice.sides)])
+    def _unlike_held(self) -> tuple[Coverage, Coverage]:
+        """What has no term beside the holdings' rejections, and where those rejections don't count."""
+        holdings, used = self._choice.holdings, {*self._choice.sides}
+        sums, held = holdings.sums, holdings.unskipped()
+        rows = [item.account.rejected if item.shape else item.account.ranges for item in self._choice.items]
+        rows += [sums[x].account(side).rejected for x, side in used - held]
+        unused = [sums[x].account(side).ranges for x, side in held - used]
+        return Coverage.of_all(rows), Coverage.of_all(unused)
 
     def includes(self, robot: int, seqs: Ints) -> Bools:
-        return self._choice.coverage.covers(robot, seqs) & ~self._without_terms.covers(robot, seqs)
+        termless, unused = (x.covers(robot, seqs) for x in self._unlike_held)
+        termless |= self._choice.holdings.rejects(robot, seqs) & ~unused
+        return self._choice.coverage.covers(robot, seqs) & ~termless
 
     def has_raw(self, robot: int, seqs: Ints) -> Bools:
         return self._held.has_raw(robot, seqs)

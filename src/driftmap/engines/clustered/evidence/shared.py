@@ -127,13 +127,13 @@ class Shared:
 
     def includes(self, robot: int, seqs: Ints) -> Bools:
         if robot != self._robot and not self._raw.terms.get(robot):  # So its whole past need not be listed.
-            return np.array([self._holdings.uses(robot, seq) for seq in seqs.tolist()], dtype=np.bool_)
+            return self._holdings.uses(robot, seqs)
         used = within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
         for ranges, peers in self._of(robot).pulling:
             if (at := within(ranges, seqs)).any() and not all(
                 self.covers(x, [*ends]).all() for x, *ends in peers
             ):
-                used[at] = [self._holdings.uses(robot, seq) for seq in seqs[at].tolist()]
+                used[at] = self._holdings.uses(robot, seqs[at])
         return used
 
     def has_raw(self, robot: int, seqs: Ints) -> Bools:

@@ -80,7 +80,7 @@ class Pulls:
             for item in self._relics.of(record.owner)[record] if is_single or is_inherited else ():
                 if is_path(item):
                     continue
-                seqs, rejected = (numbers_in(rows[:, 1:]) for rows in item.account[:2])
+                seqs, rejected = (numbers_in(rows[:, 1:]) for rows in item.account.lists[:2])
                 self._covering |= dict.fromkeys(seqs.tolist() if is_own else (), record)
                 keys = [(record.owner, seq) for seq in np.setdiff1d(seqs, rejected).tolist()]
                 loads = [self._noted[key] for key in keys if key in self._noted]

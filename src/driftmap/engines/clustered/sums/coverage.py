@@ -7,6 +7,7 @@ from itertools import starmap
 
 import numpy as np
 
+from driftmap.engines.clustered.wire.packed_rows import Listed, meeting
 from driftmap.engines.clustered.wire.sums import Account, Rows, merged_rows
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import within
@@ -90,6 +91,19 @@ class Coverage:
 
 def united(some: Sequence[Ints]) -> Ints:
     return merged_rows(np.concatenate([Account.empty().ranges, *some]), False)
+
+
+def highest_without(rows: Ints, lists: Sequence[Listed]) -> Ints:
+    """Of each robot, the highest seq in those merged rows that no list has, as a row."""
+    plain = united([x for x in lists if not isinstance(x, bytes) and len(x)])
+    rows, packed, back = without_rows(rows, plain), [x for x in lists if isinstance(x, bytes) and x], 64
+    while True:
+        highest = rows[np.flatnonzero(np.diff(rows[:, 0], append=-1))][:, [0, 2, 2]].copy()
+        near = highest - (0, back, 0)
+        found = united([meeting(x, near) for x in packed])
+        if len(without_rows(highest, found)) == len(highest):
+            return highest
+        rows, back = without_rows(rows, found), min(16 * back, 2**62)
 
 
 @compiled

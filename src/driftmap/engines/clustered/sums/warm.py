@@ -10,6 +10,7 @@ from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.coder import READING
+from driftmap.engines.clustered.wire.packed_rows import pack, unpack
 from driftmap.engines.clustered.wire.table_versions import NO_TABLES, code_tables
 from driftmap.engines.clustered.wire.tables import WholeTable
 from driftmap.gaussian.message import Gaussian
@@ -25,6 +26,7 @@ def run_tables() -> None:
 def run_account_coding() -> None:
     gains = sums.Version().after([]).gains
     gains.plus([gains])
+    unpack(pack(np.zeros((1, 3), np.int64)))
 
 
 def run_table_coding() -> None:

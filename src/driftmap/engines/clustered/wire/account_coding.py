@@ -151,7 +151,7 @@ def code_beside(coder: Coder, sort: int, rows: Ints, beside: Ints) -> Ints:
     out = extended(rows, sort + 1)
     n, robot, at, apart, size = 0, -1, 0, 6, 45 if sort == COPIES else 15
     while True:
-        nearest = _nearest(beside, out[n, 0], out[n, 1])
+        nearest = _nearest(beside, out[n, 0], out[n, 1]) if writes(coder) else -1
         wanted = 0 if out[n, 0] < 0 else 1 if nearest < 0 else 2 + nearest - at
         step = number(coder, _BESIDE + 2 * sort + 1, 2, wanted)
         if not step:

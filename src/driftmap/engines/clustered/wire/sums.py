@@ -17,6 +17,7 @@ from driftmap.engines.clustered.wire.headings import (
     code_accounts,
     joined,
 )
+from driftmap.engines.clustered.wire.packed_rows import Listed, pack, unpack
 from driftmap.engines.clustered.wire.parts import packed
 from driftmap.engines.clustered.wire.table_versions import (
     NO_TABLES,
@@ -37,12 +38,15 @@ Rows = Sequence[Sequence[int]]  # Of robot, first seq and last seq.
 
 
 class Account(NamedTuple):
-    """The measurements behind a table. Each list is rows of robot, first and last, in order."""
+    """The measurements behind a table. Each list is rows of robot, first and last, in order.
+
+    Two of the lists grow with every pass, so a sum that is held keeps them packed.
+    """
 
     ranges: Ints  # Of the seqs that it covers.
-    rejected: Ints
+    listed_rejected: Listed
     needs: Ints
-    copies: Ints  # Of surveys, each twice: see `copies`.
+    listed_copies: Listed  # Of surveys, each twice: see `copies`.
     ticks: Ints  # For each robot, twice: when it stored its newest one that is in use.
     misfit: int
     redundancy: int
@@ -51,6 +55,25 @@ class Account(NamedTuple):
     def empty(cls) -> "Account":
         none = np.empty((0, 3), dtype=np.int64)
         return cls(none, none, none, none, none, 0, 0)
+
+    @property
+    def rejected(self) -> Ints:
+        return unpack(self.listed_rejected)
+
+    @property
+    def copies(self) -> Ints:
+        return unpack(self.listed_copies)
+
+    @property
+    def lists(self) -> tuple[Ints, Ints, Ints, Ints]:
+        return self.ranges, self.rejected, self.needs, self.copies
+
+    def packed(self) -> "Account":
+        """It keeps no larger array alive."""
+        ranges, rejected, needs, copies, ticks, misfit, redundancy = self
+        return Account(
+            ranges.copy(), pack(rejected), needs.copy(), pack(copies), ticks.copy(), misfit, redundancy
+        )
 
     @property
     def size(self) -> int:
@@ -116,7 +139,6 @@ class Gains:
         return Account(rows[:a], rows[a:b], rows[b:c], rows[c:d], rows[d:], misfit, redundancy)
 
     def plus(self, later: Sequence["Gains"]) -> "Gains":
-        """It costs little more than a copy of itself, however long the shift has made it."""
         return Gains(joined(np.concatenate([gains.numbers for gains in (self, *later)])))
 
 
@@ -146,7 +168,9 @@ class Version:
     def of(cls, head: Head, inner: Share, boundary: Share) -> "Version":
         """Each share is a side's whole table, which is rounded, and what its account gains."""
         first = [head.dim, *(head.custodian or (-1, 0)), len(inner.table.landmarks), 0]
-        gains = [part for account, _ in (inner, boundary) for part in (*account[:5], account[5:])]
+        gains = [
+            part for account, _ in (inner, boundary) for part in (*account.lists, account.ticks, account[5:])
+        ]
         parts = [part for _, table in (inner, boundary) for part in (table[0], *counted(*table[1:]))]
         return cls(packed([first, head.absorbed, ()]), packed(gains), packed(parts))
 
@@ -291,9 +315,15 @@ def merged_rows(rows: Ints, by_robot: bool = False) -> Ints:
 def accounted(accounts: Sequence[Account]) -> Account:
     """The sum of accounts that don't overlap."""
     *lists, ticks, misfits, redundancies = zip(*accounts, strict=True)
-    ranges, rejected, needs, copies = (merged_rows(np.concatenate(rows), False) for rows in lists)
+    ranges, rejected, needs, copies = map(_united, lists)
     newest = merged_rows(np.concatenate(ticks), True)
-    return Account(ranges, rejected, needs, copies, newest, sum(misfits), sum(redundancies))
+    return Account(unpack(ranges), rejected, unpack(needs), copies, newest, sum(misfits), sum(redundancies))
+
+
+def _united(lists: Sequence[Listed]) -> Listed:
+    if isinstance(lists[0], bytes) and not any(map(len, lists[1:])):
+        return lists[0]
+    return merged_rows(np.concatenate([*map(unpack, lists)]), False)
 
 
 def added(shares: Sequence[Share]) -> Share:
