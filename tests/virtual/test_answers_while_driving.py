@@ -1,7 +1,5 @@
 """Answers in mid-shift, at moments that the search's spot checks seldom meet."""
 
-import pytest
-
 from driftmap.audit import promises
 from driftmap.audit.checks.queries import examine_queries
 from driftmap.virtual.questions import ask, newest_queries
@@ -22,7 +20,6 @@ LOST_START = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it rejects its newest step, which is true")
 def test_the_newest_pose_is_no_tighter_than_the_batch_just_after_a_survey():
     settings = {"duration_s": 100, "rates.sightings": 1.0, "rates.burst_size": 10} | WORLDS["tight_closures"]
     trial = Trial(Case(World("no_priors", 91005, 2, LOST_START | settings), []), "clustered")

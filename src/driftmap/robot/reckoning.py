@@ -1,7 +1,7 @@
 """The newest pose without a solve: the last one that was solved for, carried on by odometry.
 
-That is an estimate from a part of what the robot holds, with its own covariance, so no batch is wider. The
-sightings don't move it. They only show whether the steps may be false, and then it is widened to cover that.
+That is an estimate from a part of what the robot holds, with its own covariance, so no batch is wider. New
+sightings, surveys and priors don't move it. Where they contradict it, it is widened (see `cross_checks`).
 """
 
 from collections import deque
@@ -11,21 +11,19 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.chain.chain import Chain, noise_roots
-from driftmap.engines.clustered.chain.motion import reckon
-from driftmap.gaussian.gate import gate
+from driftmap.engines.clustered.chain.chain import noise_roots
 from driftmap.gaussian.widening import pose_turns, widened
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats
-from driftmap.model.beliefs import MINE_FRAME, Estimates, Provenance, local_frame_name
-from driftmap.model.measurements import Measurement, Noisy, Odometry, PosePrior, Sighting
+from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence, Provenance, local_frame_name
+from driftmap.model.measurements import Measurement, Noisy, Odometry, PosePrior, Survey
 from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 from driftmap.robot.admission import Admitted
+from driftmap.robot.cross_checks import GROSS, Places, Stretch, against_places, cover, is_refuted
 from driftmap.robot.log import Log
 
 # No sighting corrects these steps, so they may have a wheel's and a gyro's usual errors beside their noise.
 WHEEL_SCALE, GYRO_RAD_PER_S = 0.01, np.radians(0.1)
-_GROSS = gate(1) / 2  # Of a squared gap over its variances' sum, which is about twice that along it.
 _OVERLAP = 64  # Earlier measurements that new sightings are compared with.
 _RECENT = 256  # Measurements that are kept at hand, which is a few seconds' worth.
 
@@ -38,37 +36,13 @@ class Fix(NamedTuple):
     t: float
     estimate: Estimates  # Empty if that belief could not place it.
     provenance: Provenance
+    tags: Estimates
+    evidence: Evidence
 
 
 def _covariances(measurements: Sequence[Noisy], size: int) -> Floats:
     spreads = np.linalg.inv(noise_roots(measurements, size))
     return spreads @ spreads.mT
-
-
-def _misclosure(group: Group, measurements: Sequence[Measurement], first_new: int) -> Floats:
-    """Variances for the last pose, which cover any tag that those steps put in two places."""
-    steps: list[Odometry] = []
-    for m in reversed(measurements):
-        if isinstance(m, Odometry) and m.from_ < m.to and (not steps or m.to == steps[-1].from_):
-            steps.append(m)
-    poses = {pose for m in steps for pose in (m.from_, m.to)}
-    seen = [m for m in measurements if isinstance(m, Sighting) and m.pose in poses]
-    if not seen or seen[-1].seq < first_new:
-        return np.zeros(group.dof)
-    chain = Chain.build(group, steps[-1].from_, steps[::-1], seen)
-    path = reckon(chain.steps.values)
-    points, variances = chain.sighted(path, np.arange(len(seen)))
-    firsts = np.unique(chain.tracks, return_index=True)[1][chain.tracks]
-    squares = ((points - points[firsts]) ** 2).sum(axis=1)
-    is_gross = (squares > _GROSS * (variances + variances[firsts])) & (chain.sightings.seqs >= first_new)
-    if not is_gross.any():
-        return np.zeros(group.dof)
-    gaps_m, there = squares[is_gross] ** 0.5, path[chain.seen_from[is_gross], : group.dim]
-    turns = gaps_m / np.maximum(np.linalg.norm(points[is_gross] - there, axis=1), gaps_m / np.pi)
-    moves_m = gaps_m + turns * np.linalg.norm(path[-1, : group.dim] - there, axis=1)
-    by_tag = np.zeros(len(chain.landmarks))
-    np.maximum.at(by_tag, chain.tracks[is_gross], moves_m)
-    return np.repeat([by_tag.sum(), turns.max()], [group.dim, group.dof - group.dim]) ** 2
 
 
 class _Track:
@@ -79,6 +53,8 @@ class _Track:
         self.spread, self.reckoned_s = spread, 0.0
         self.pace: Floats | None = None  # The last step's move.
         self.drifts = np.zeros((group.dof, 1 + group.dof - group.dim))  # By the wheel, and by each gyro.
+        self.is_doubted = False
+        self.for_now: Floats = np.zeros(spread.shape)  # A doubt that the next step may end.
 
     def drive(self, steps: Sequence[Odometry], noise_scale: float) -> None:
         """Each step joins the pose before to a new one, in either direction."""
@@ -89,7 +65,7 @@ class _Track:
             noise[backwards] = turns @ noise[backwards] @ turns.mT
             moves[backwards] = group.inverse(moves[backwards])
         leaps = np.diff(moves[:, :dim], axis=0, prepend=[moves[0, :dim] if self.pace is None else self.pace])
-        is_gross = (leaps**2).sum(axis=1) > 2 * _GROSS * np.einsum("nii->n", noise[:, :dim, :dim])
+        is_gross = (leaps**2).sum(axis=1) > 2 * GROSS * np.einsum("nii->n", noise[:, :dim, :dim])
         noise[is_gross, :dim, :dim] += leaps[is_gross, :, None] * leaps[is_gross, None]  # It may be a slip.
         self.pace = moves[-1, :dim]
         path = np.vstack([group.identity(), group.accumulate(moves)])
@@ -104,9 +80,48 @@ class _Track:
         self.reckoned_s += float(spans_s.sum())
         self.pose, self.t = max(steps[-1].from_, steps[-1].to), steps[-1].t
 
+    def doubt(self, covariance: Floats) -> None:
+        self.spread, self.is_doubted = self.spread + covariance, self.is_doubted or bool(covariance.any())
+
+    def sight(
+        self, places: Places, tags: Sequence[int], points: Floats, noise: Floats, there: Floats
+    ) -> None:
+        """All is in the pose's own frame."""
+        group, slopes, turn = self.group, self.group.generators(points), self.group.rotation(self.mean)
+        covariances = turn @ (noise + slopes @ self._errors() @ slopes.mT) @ turn.T
+        gaps_m = places.refuted(self.frame, tags, group.from_local(self.mean, points), covariances)
+        self.doubt(against_places(group, gaps_m, points, there))
+
+    def survey(self, places: Places, surveys: Sequence[Survey], noise_scale: float) -> None:
+        group, points = self.group, np.array([m.value for m in surveys])
+        noise = _covariances(surveys, group.dim) * noise_scale**2
+        gaps_m = places.refuted(MINE_FRAME, [m.landmark for m in surveys], points, noise)
+        if self.frame == MINE_FRAME:
+            self.doubt(against_places(group, gaps_m, group.to_local(self.mean, points), 0 * points))
+
+    def place(self, places: Places, mean: Floats, spread: Floats) -> None:
+        """By a prior. It takes a local frame into the mine's, with the tags that are in it."""
+        group = self.group
+        if self.frame == MINE_FRAME:
+            if is_refuted((gap := group.difference(mean, self.mean))[None], (spread + self._errors())[None])[
+                0
+            ]:
+                gaps = np.split(gap * (spread.diagonal() < UNKNOWN_SIGMA**2), [group.dim])
+                self.doubt(cover(group, *(float(np.linalg.norm(each)) for each in gaps)))
+        elif spread.diagonal().max() < UNKNOWN_SIGMA**2:
+            known, was, turn = places.in_frame(self.frame), self.mean, group.rotation(self.mean)
+            self.frame, self.mean, self.spread = MINE_FRAME, mean, spread
+            self.drifts, self.reckoned_s = 0 * self.drifts, 0.0
+            if known:
+                points, noise = map(np.array, zip(*known.values(), strict=True))
+                self.sight(places, [*known], group.to_local(was, points), turn.T @ noise @ turn, 0 * points)
+
+    def _errors(self) -> Floats:
+        return self.spread + self.drifts @ self.drifts.T
+
     def estimate(self) -> Estimates:
         axes, dim = self.group.along_frame_axes(self.mean[None]), self.group.dim
-        plain = axes @ (self.spread + self.drifts @ self.drifts.T) @ axes.mT
+        plain = axes @ (self._errors() + self.for_now) @ axes.mT
         covariance = widened((plain + plain.mT) / 2, pose_turns(plain, dim), 1.0, dim)
         columns = np.array([self.pose]), [self.frame], self.mean[None], covariance
         return Estimates(*columns, times=np.array([self.t]))
@@ -127,11 +142,18 @@ class Reckoner:
         self.needs_fix = admitted.newest_pose is not None  # It would have to go through earlier lives' log.
         self._fix: Fix | None = None
         self._track: _Track | None = None
-        self._seq = -1
+        self._seq, self._places = -1, Places(Estimates.empty())
+        self._surveys: list[Survey] = []  # They wait for the first pose.
 
     def fix(self, fix: Fix | None) -> None:
         if fix and (len(fix.estimate.ids) or self.needs_fix):
             self._fix, self._track, self._seq, self.needs_fix = fix, None, fix.seq, False
+            self._places, self._surveys = Places(fix.tags), []
+
+    @property
+    def evidence(self) -> Evidence | None:
+        """Of the solve that it goes on from."""
+        return self._fix.evidence if self._fix else None
 
     def at(self, seq: int) -> Reckoned | None:
         """The newest pose as of that `seq`, which never goes back. None if the log doesn't give one yet."""
@@ -144,12 +166,14 @@ class Reckoner:
         if seq > self._seq:
             read = self._measurements(max(self._seq + 1 - _OVERLAP, 0), seq)
             self._follow(GROUPS[dim], read[self._seq - seq :], provenance.noise_scale)
-            if self._track and self._track.spread.any():
-                self._track.spread = self._track.spread + np.diag(
-                    _misclosure(GROUPS[dim], read, self._seq + 1)
-                )
+            self._check(read, provenance.noise_scale)
         self._seq, track = seq, self._track
-        if fix and track and track.pose == fix.pose and [track.frame] == fix.estimate.frames:
+        if (
+            fix
+            and track
+            and not track.is_doubted
+            and (track.pose, [track.frame]) == (fix.pose, fix.estimate.frames)
+        ):
             return Reckoned(fix.estimate, provenance, 0.0)
         return Reckoned(track.estimate(), provenance, track.reckoned_s) if track else None
 
@@ -168,14 +192,29 @@ class Reckoner:
             elif pose > newest:
                 track, steps = self._origin(group, pose, m.t), []
             newest = max(newest, pose)
-            if isinstance(m, PosePrior) and pose == newest and track and track.frame != MINE_FRAME:
-                spread, t = _covariances([m], group.dof)[0], steps[-1].t if steps else track.t
-                if spread.diagonal().max() < UNKNOWN_SIGMA**2:
-                    mean = group.normalised(np.array(m.value))
-                    track, steps = _Track(group, pose, t, MINE_FRAME, mean, spread * noise_scale**2), []
+            if isinstance(m, PosePrior) and pose == newest and track:
+                if steps:
+                    track.drive(steps, noise_scale)
+                spread, steps = _covariances([m], group.dof)[0] * noise_scale**2, []
+                track.place(self._places, group.normalised(np.array(m.value)), spread)
         if track and steps:
             track.drive(steps, noise_scale)
         self._track = track
+
+    def _check(self, read: Sequence[Measurement], noise_scale: float) -> None:
+        first, first_new = self._fix.seq + 1 if self._fix else 0, self._seq + 1
+        self._surveys += [m for m in read if isinstance(m, Survey) and m.seq >= first_new]
+        if not (track := self._track):
+            return
+        stretch = Stretch(track.group, read, track.pose)
+        if track.spread.any():  # A frame's origin is exact.
+            lost, track.for_now = (x * noise_scale**2 for x in stretch.without_odd_steps(first, first_new))
+            track.doubt(stretch.misclosure(first_new) + lost)
+        if self._surveys:
+            track.survey(self._places, self._surveys, noise_scale)
+            self._surveys = []
+        tags, points, noise, there = stretch.tags(first)
+        track.sight(self._places, tags.tolist(), points, noise * noise_scale**2, there)
 
     def _from_fix(self, group: Group, fix: Fix) -> _Track:
         if not len((known := fix.estimate).ids):

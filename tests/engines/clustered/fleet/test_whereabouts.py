@@ -1,6 +1,7 @@
 """Where a robot says that it is, and where it says that the others are."""
 
 import json
+import math
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from scipy.linalg import eigvalsh
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.queries import examine_queries
 from driftmap.audit.observed import Query
+from driftmap.engines.clustered.belief.reviews import Reviews
 from driftmap.engines.clustered.wire.states import State
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
 from driftmap.formats import open_source
@@ -191,7 +193,6 @@ def test_the_newest_pose_covers_false_steps_that_no_solve_has_seen_yet(false, as
         assert pose.reckoned_s and miss @ np.linalg.solve(pose.covariance, miss) < 16
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a solve tests a prior")
 def test_the_newest_pose_covers_a_false_prior_before_the_next_solve():
     surveys = [
         Survey(seq=0, t=0, landmark=x, value=tag_at(2, x).tolist(), sigma=[0.005] * 2) for x in range(3)
@@ -202,3 +203,49 @@ def test_the_newest_pose_covers_a_false_prior_before_the_next_solve():
     table.run_until(2)
     pose = table.pose(0)
     assert abs(pose.mean[1]) < 4 * pose.covariance[1][1] ** 0.5
+
+
+def surveys_at(t, dim, shift_m=0.0):
+    places = [(tag_at(dim, tag) + shift_m).tolist() for tag in range(3)]
+    return [Survey(seq=0, t=t, landmark=tag, value=x, sigma=[0.005] * dim) for tag, x in enumerate(places)]
+
+
+def prior_at(t, dim, shift_m=0.0):
+    group = GROUPS[dim]
+    value = group.exp(np.array([t, shift_m, *[0.0] * (group.dof - 2)])).tolist()
+    return PosePrior(
+        seq=0, t=t, pose=round(20 * t), value=value, sigma=[0.02] * dim + [0.002] * (group.dof - dim)
+    )
+
+
+REFUTED = {
+    "a prior, by later surveys": lambda dim: [prior_at(0, dim, 3.0), *surveys_at(12, dim)],
+    "a prior, by later priors": lambda dim: [prior_at(0, dim, 3.0), prior_at(12, dim), prior_at(12.5, dim)],
+    "a late prior, by surveys": lambda dim: [*surveys_at(11.5, dim), prior_at(12.5, dim, 3.0)],
+    "surveys, by later ones": lambda dim: [
+        *surveys_at(1, dim, 2.0),
+        *(replace(m, supersedes=True) for m in surveys_at(12, dim)),
+    ],
+}
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("case", REFUTED)
+def test_it_covers_an_anchor_that_is_refuted_since_the_last_solve(case, dim, monkeypatch):
+    log = sorted([*drive(dim, 300, reach_m=20), *REFUTED[case](dim)], key=lambda m: m.t)
+    (table := Table({0: renumbered(log)})).run_until(11.4)
+    monkeypatch.setattr(Reviews, "due_s", lambda *_: math.inf)
+    table.run_until(13)
+    miss = np.subtract((pose := table.pose(0)).mean[:dim], [13, 0, 0][:dim])
+    assert pose.frame == "mine" and np.linalg.norm(miss) > 1
+    assert miss @ np.linalg.solve(np.array(pose.covariance)[:dim, :dim], miss) < 6
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_anchors_that_agree_widen_nothing(dim):
+    def covariance_with(*more):
+        log = sorted([prior_at(0, dim), *drive(dim, 300, reach_m=20), *more], key=lambda m: m.t)
+        (table := Table({0: renumbered(log)})).run_until(13)
+        return np.array(table.pose(0).covariance)
+
+    assert covariance_with(*surveys_at(12, dim), prior_at(12, dim)) == pytest.approx(covariance_with())
