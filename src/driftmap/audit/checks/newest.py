@@ -5,18 +5,20 @@ and cover the batch's pose. Then the poses of the robot and of those in its reac
 near the batch's.
 """
 
-from itertools import pairwise
+from dataclasses import replace
 
 import numpy as np
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.compare import Finding, framed, note_distances, note_ratios, sigma_ratios
+from driftmap.audit.evidence import absent_solo, included_of, lasts_of, rejected_of, rows_of
 from driftmap.audit.observed import Query
 from driftmap.audit.solving.problem import UNKNOWN
 from driftmap.audit.solving.solution import Solution
 from driftmap.audit.tables import Kind
 from driftmap.model.answers import LastPoseJson, PoseJson, RobotsJson, Snapshot
-from driftmap.model.beliefs import Estimates
+from driftmap.model.beliefs import Estimates, Evidence
+from driftmap.model.ranges import merged, ranges_of
 
 Newest = PoseJson | RobotsJson
 _MOST_SIGMAS = 6.0  # Between a pose and the batch's, by its own error bars.
@@ -26,24 +28,39 @@ def poses_in(reply: Newest) -> list[PoseJson] | list[LastPoseJson]:
     return [reply] if isinstance(reply, PoseJson) else reply.robots
 
 
-def on_other_evidence(auditor: Auditor, snapshot: Snapshot) -> set[int]:
-    """The robots whose last pose may rest on more than this evidence uses, so that its batch is no bound.
+def own_basis(auditor: Auditor, query: Query, snapshot: Snapshot, robot: int) -> Evidence | None:
+    """All that this robot's last pose could go by, if the radio has made that differ from the snapshot's.
 
-    A peer's word may come before one of its steps. An earlier solve may have used a prior or survey.
+    A peer's word rests on its whole path, of which a part may still be on its way. The robot's own pose rests
+    on its last solve, with those verdicts, and on its log since. That can't know what peers have sent since.
     """
-    included, found = snapshot.evidence.included, set()
-    logs = auditor.logs({robot: int(ranges.max()) for robot, ranges in included.items()})
-    for robot, ranges in included.items():
-        gaps = (logs[robot].kinds[last + 1 : first] for (_, last), (first, _) in pairwise(ranges.tolist()))
-        if robot != snapshot.robot and any(Kind.ODOMETRY in kinds for kinds in gaps):
-            found.add(robot)
-    if any(logs[x].kinds[seq] in (Kind.PRIOR, Kind.SURVEY) for x, seq in snapshot.evidence.rejected.tolist()):
-        found.add(snapshot.robot)
-    return found
+    now, solved = snapshot.evidence, query.solved
+    if robot == snapshot.robot:
+        if solved is None or np.array_equal(*(x[x[:, 0] != robot] for x in map(rows_of, (now, solved)))):
+            return None
+        before, false = solved, rejected_of(now, robot)
+    else:
+        truth = auditor.truths([robot])
+        before, false = now, np.array([seq for x, seq in (truth.false if truth else ()) if x == robot])
+    last = lasts_of(now)[robot]
+    log = auditor.logs({robot: last})[robot]
+    more = absent_solo(before, log, last)
+    if robot != snapshot.robot:
+        more = more[~np.isin(log.kinds[more], [Kind.PRIOR, Kind.SURVEY])]
+        if Kind.ODOMETRY not in log.kinds[more]:
+            return None
+    rejected = np.insert(more[np.isin(more, false), None], 0, robot, axis=1)
+    included = before.included | {robot: merged(np.vstack([included_of(before, robot), ranges_of(more)]))}
+    anonymous = before.anonymous.copy()  # A track that is still in view goes on.
+    anonymous[(anonymous[:, 0] == robot) & (anonymous[:, 2] == lasts_of(before).get(robot)), 2] = last
+    rejected = np.unique(np.vstack([before.rejected, rejected]), axis=0)
+    return replace(before, included=included, rejected=rejected, anonymous=anonymous)
 
 
-def note(finding: Finding, query: Query, reply: Newest, solution: Solution, unjudged: set[int]) -> None:
-    group, variables, given = solution.group, solution.variables, {x.robot: x for x in poses_in(reply)}
+def note(
+    finding: Finding, auditor: Auditor, query: Query, reply: Newest, snapshot: Snapshot, solution: Solution
+) -> None:
+    variables, given = solution.variables, {x.robot: x for x in poses_in(reply)}
     bound = (
         [] if query.snapshot.settled_s is None else [x for x in query.peers if variables.pose_count(x) > 1]
     )
@@ -51,23 +68,28 @@ def note(finding: Finding, query: Query, reply: Newest, solution: Solution, unju
         if robot not in given or given[robot].id < variables.pose_ids[robot][-1]:
             finding.faults.append(f"is settled, and its {query.call} query lacks robot {robot}'s newest pose")
     for robot, pose in given.items():
-        one = Estimates(np.array([pose.id]), [pose.frame], np.array([pose.mean]), np.array([pose.covariance]))
-        if (found := variables.poses(robot, one.ids))[0] == UNKNOWN or robot in unjudged.difference(bound):
-            continue  # Word of a pose may come before its measurements.
-        faults = finding.faults if robot in bound else []  # A later solve may have untied its frame.
-        for part in framed("pose", one, found, (group.size, group.dof), solution, faults):
-            note_ratios(trial := Finding(robot), part, solution)
-            if trial.doubts:
-                solution.sharpen([(int(found[0]), part.origin)])
-            note_ratios(finding, part, solution)
-            if robot in bound:
-                note_distances(finding, part, solution)
-            elif found[0] != part.origin:
-                gap = (part.means - solution.means(found, part.origin))[:, : group.dim, None]
-                if (
-                    sigma_ratios(
-                        gap @ gap.mT + (own := part.covariances[:, : group.dim, : group.dim]), own
-                    ).max()
-                    > _MOST_SIGMAS
-                ):
-                    finding.faults.append(f"puts robot {robot}'s pose {pose.id} far outside its error bars")
+        _note_pose(trial := Finding(robot), pose, batch := solution, robot in bound)
+        is_open = robot not in bound and (trial.faults or trial.smallest_ratio < 1)
+        if is_open and (basis := own_basis(auditor, query, snapshot, robot)):
+            batch = auditor.solution(replace(snapshot, evidence=basis)) or solution
+        _note_pose(finding, pose, batch, robot in bound)
+
+
+def _note_pose(finding: Finding, pose: PoseJson | LastPoseJson, solution: Solution, is_bound: bool) -> None:
+    group, robot = solution.group, pose.robot
+    one = Estimates(np.array([pose.id]), [pose.frame], np.array([pose.mean]), np.array([pose.covariance]))
+    if (found := solution.variables.poses(robot, one.ids))[0] == UNKNOWN:
+        return  # Word of a pose may come before its measurements.
+    faults = finding.faults if is_bound else []  # A later solve may have untied its frame.
+    for part in framed("pose", one, found, (group.size, group.dof), solution, faults):
+        note_ratios(trial := Finding(robot), part, solution)
+        if trial.doubts:
+            solution.sharpen([(int(found[0]), part.origin)])
+        note_ratios(finding, part, solution)
+        if is_bound:
+            note_distances(finding, part, solution)
+        elif found[0] != part.origin:
+            gap = (part.means - solution.means(found, part.origin))[:, : group.dim, None]
+            own = part.covariances[:, : group.dim, : group.dim]
+            if sigma_ratios(gap @ gap.mT + own, own).max() > _MOST_SIGMAS:
+                finding.faults.append(f"puts robot {robot}'s pose {pose.id} far outside its error bars")

@@ -67,8 +67,7 @@ def _examined(
     if snapshot is not None and solution is not None and solution.last_step_m <= SOLVED_M:
         finding.compared = True
         if isinstance(reply, newest.Newest):
-            ahead = newest.on_other_evidence(auditor, whole(snapshot))
-            newest.note(finding, query, reply, solution, ahead)
+            newest.note(finding, auditor, query, reply, whole(snapshot), solution)
             return finding
         finding.leeway_m = _leeway_m(reply, snapshot, solution.group.dim)
         _note(finding, query, reply, solution)

@@ -1,7 +1,6 @@
 """Where a robot says that it is, and where it says that the others are."""
 
 import json
-import math
 
 import numpy as np
 import pytest
@@ -11,7 +10,6 @@ from scipy.linalg import eigvalsh
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.queries import examine_queries
 from driftmap.audit.observed import Query
-from driftmap.engines.clustered.belief.reviews import Reviews
 from driftmap.engines.clustered.wire.states import State
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
 from driftmap.formats import open_source
@@ -98,6 +96,24 @@ def test_it_finds_an_unsettled_robots_own_pose_far_outside_its_error_bars():
     (body := json.loads(query.body))["mean"][0] += 5.0
     [finding] = examine_queries(Auditor(table.logs.get), [Query(answer, "pose", json.dumps(body).encode())])
     assert "far outside" in finding.faults[0]
+
+
+def test_a_pose_from_before_a_peers_news_is_held_to_the_batch_over_what_it_rests_on(monkeypatch):
+    table = Table({0: renumbered([prior_at(0, 2, 3.0), *drive(2, 100, reach_m=20)]), 1: []}).rest()
+    monkeypatch.setattr(table.robot(0).front.reckoner, "fix", lambda _: None)
+    table.give(1, surveys_at(0, 2))
+    while not len(table.engine(0).evidence().rejected):
+        table.run_for(0.05)
+    query, _ = newest_queries(table, ask(table, 0))
+
+    def faults_with(**changes):
+        return examine_queries(Auditor(table.logs.get), [Query(**vars(query) | changes)])[0].faults
+
+    body = json.loads(query.body)
+    assert body["peer_age_s"] is None
+    assert not faults_with() and faults_with(solved=None)
+    body["mean"][0] += 0.5
+    assert faults_with(body=json.dumps(body).encode())
 
 
 def test_the_search_finds_a_settled_robots_newest_pose_too_wide(monkeypatch):
@@ -219,12 +235,12 @@ def prior_at(t, dim, shift_m=0.0):
 
 
 REFUTED = {
-    "a prior, by later surveys": lambda dim: [prior_at(0, dim, 3.0), *surveys_at(12, dim)],
-    "a prior, by later priors": lambda dim: [prior_at(0, dim, 3.0), prior_at(12, dim), prior_at(12.5, dim)],
-    "a late prior, by surveys": lambda dim: [*surveys_at(11.5, dim), prior_at(12.5, dim, 3.0)],
+    "a prior, by later surveys": lambda dim: [prior_at(0, dim, 3.0), *surveys_at(14, dim)],
+    "a prior, by later priors": lambda dim: [prior_at(0, dim, 3.0), prior_at(14, dim), prior_at(14.5, dim)],
+    "a late prior, by surveys": lambda dim: [*surveys_at(13.5, dim), prior_at(14.5, dim, 3.0)],
     "surveys, by later ones": lambda dim: [
         *surveys_at(1, dim, 2.0),
-        *(replace(m, supersedes=True) for m in surveys_at(12, dim)),
+        *(replace(m, supersedes=True) for m in surveys_at(14, dim)),
     ],
 }
 
@@ -232,11 +248,11 @@ REFUTED = {
 @pytest.mark.parametrize("dim", [2, 3])
 @pytest.mark.parametrize("case", REFUTED)
 def test_it_covers_an_anchor_that_is_refuted_since_the_last_solve(case, dim, monkeypatch):
-    log = sorted([*drive(dim, 300, reach_m=20), *REFUTED[case](dim)], key=lambda m: m.t)
-    (table := Table({0: renumbered(log)})).run_until(11.4)
-    monkeypatch.setattr(Reviews, "due_s", lambda *_: math.inf)
-    table.run_until(13)
-    miss = np.subtract((pose := table.pose(0)).mean[:dim], [13, 0, 0][:dim])
+    log = sorted([*drive(dim, 320, reach_m=20), *REFUTED[case](dim)], key=lambda m: m.t)
+    (table := Table({0: renumbered(log)})).run_until(13.4)
+    monkeypatch.setattr(table.robot(0).front.reckoner, "fix", lambda _: None)
+    table.run_until(15)
+    miss = np.subtract((pose := table.pose(0)).mean[:dim], [15, 0, 0][:dim])
     assert pose.frame == "mine" and np.linalg.norm(miss) > 1
     assert miss @ np.linalg.solve(np.array(pose.covariance)[:dim, :dim], miss) < 6
 
@@ -244,8 +260,8 @@ def test_it_covers_an_anchor_that_is_refuted_since_the_last_solve(case, dim, mon
 @pytest.mark.parametrize("dim", [2, 3])
 def test_anchors_that_agree_widen_nothing(dim):
     def covariance_with(*more):
-        log = sorted([prior_at(0, dim), *drive(dim, 300, reach_m=20), *more], key=lambda m: m.t)
-        (table := Table({0: renumbered(log)})).run_until(13)
+        log = sorted([prior_at(0, dim), *drive(dim, 320, reach_m=20), *more], key=lambda m: m.t)
+        (table := Table({0: renumbered(log)})).run_until(15)
         return np.array(table.pose(0).covariance)
 
-    assert covariance_with(*surveys_at(12, dim), prior_at(12, dim)) == pytest.approx(covariance_with())
+    assert covariance_with(*surveys_at(14, dim), prior_at(14, dim)) == pytest.approx(covariance_with())
