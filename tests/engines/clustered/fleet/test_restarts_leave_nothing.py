@@ -2,15 +2,15 @@
 
 import pytest
 
-from tests.engines.clustered.fleet.table import Table, demo
+from driftmap.model.measurements import Closure
+from tests.engines.clustered.fleet.contact import lost
+from tests.engines.clustered.fleet.table import Table, demo, renumbered
+from tests.engines.clustered.fleet.test_retiring_path import raw_pieces
 
 SMALL = {"mine.length_m": 80, "mine.tunnel_m": 40, "rates.speed_m_s": 2, "rates.poses_per_s": 5}
-WAITS_FOR_THE_DEAD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a life copies an earlier one's sums once it has met everybody"
-)
 
 
-@pytest.mark.parametrize("has_death", [False, pytest.param(True, marks=WAITS_FOR_THE_DEAD)])
+@pytest.mark.parametrize("has_death", [False, True])
 def test_the_sums_of_earlier_lives_are_joined(has_death):
     table = Table(demo(3, **SMALL, duration_s=320, **{"rates.closures_per_min": 0}))
     table.run_until(40.0)
@@ -22,3 +22,98 @@ def test_the_sums_of_earlier_lives_are_joined(has_death):
         table.reboot(1)
     table.rest()
     assert table.status(0).engine["sums"] <= 2
+
+
+def old_disk_among_most(is_seen_after_backup):
+    """Robot 0 goes on with robot 1 alone, which then holds more of its sums than its backup does."""
+    logs = demo(2, **SMALL, duration_s=280)
+    logs[0] = renumbered(m for m in logs[0] if m.t < 100 or not isinstance(m, Closure))
+    table = Table(logs | {1: [m for m in logs[1] if m.t < 100], 2: [], 3: []})
+    table.pause(1)
+    table.run_until(25.0)  # So that robot 0 is the custodian.
+    table.resume(1)
+    table.run_until(50.0)
+    backup = table.backup(0)
+    table.run_for(20.0 * is_seen_after_backup)
+    table.partition({0, 1})
+    table.run_until(110.0)
+    table.restore(0, backup)
+    table.heal()
+    table.isolate(1)
+    table.restart(0)
+    table.rest()
+    ahead, here = (table.hosts[robot].disk.archive.sums for robot in (1, 2))
+    return table, [
+        x for x in ahead.rows.keys() - here.rows.keys() if 0 < here.versions.get(x, 0) < ahead.held(x)
+    ]
+
+
+def test_a_life_that_is_told_of_what_it_has_forgotten_copies_no_sum_until_it_has_met_all():
+    assert old_disk_among_most(is_seen_after_backup=True)[1] == []
+
+
+@pytest.mark.parametrize("dead", [[], [0], [0, 2]])
+def test_a_sum_that_turns_out_longer_than_its_copy_costs_no_evidence(dead):
+    table, copied = old_disk_among_most(is_seen_after_backup=False)
+    assert copied
+    had = [table.snapshot(1), table.snapshot(3)]
+    for robot in dead:
+        table.kill(robot)
+    table.heal()
+    table.run_for(10.0)
+    table.rest().assert_right(within_m=0.01, within_rad=0.001)
+    assert [gone for old in had for robot in table.up if (gone := lost(old, table.snapshot(robot)))] == []
+
+
+def left_over(table):
+    """Flooded terms, raw path, and sums that are sealed or no place."""
+    mapper = table.engine(table.up[0])._mapper
+    odd = sum(x.is_sealed or not len(x.landmarks) for x in mapper._holdings.sums.values())
+    return sum(map(len, mapper._raw.terms.values())), raw_pieces(table, table.up[0]), odd
+
+
+@pytest.mark.parametrize("has_death", [False, True])
+def test_a_restart_out_of_range_leaves_nothing_once_the_fleet_has_vouched_for_the_disk(has_death):
+    table = Table(demo(2, **SMALL, duration_s=520) | {2: []})
+    table.run_until(10.0)
+    if has_death:
+        table.kill(2)
+    table.run_until(100.0)
+    table.isolate(0)
+    table.reboot(0)
+    table.run_for(40.0)
+    assert all(left_over(table)[:2])
+    table.heal()
+    table.rest().assert_exact()
+    assert left_over(table) == (0, 0, 0)
+
+
+def test_a_disk_that_turns_out_old_keeps_its_backlog_sealed_however_far_it_has_driven_since():
+    table = Table(demo(2, **SMALL, duration_s=150) | {2: [], 3: []})
+    table.run_until(30.0)
+    backup = table.backup(0)
+    table.kill(3)
+    table.run_until(70.0)
+    table.isolate(0)
+    table.restore(0, backup)
+    table.restart(0)
+    table.run_for(40.0)
+    table.heal()
+    table.rest().assert_right()
+    assert not table.engine(0)._mapper._backlog.is_vouched
+
+
+def test_a_term_whose_sum_an_earlier_life_never_opened_gets_another():
+    table = Table(demo(2, **SMALL, duration_s=420))
+    table.run_until(130.0)
+    sums = table.engine(0)._mapper._holdings.sums.values()
+    robot = 1 - max(sums, key=lambda held: held.sizes).custodian[0]
+    table.isolate(robot)
+    table.engine(robot)._mapper._custodian.offer = lambda *_: None  # It ends before it gets to them.
+    table.run_for(40.0)
+    table.heal()
+    table.reboot(robot)
+    table.run_for(10.0)
+    assert left_over(table)[0]
+    table.rest().assert_exact()
+    assert left_over(table) == (0, 0, 0)

@@ -6,6 +6,8 @@ old pace. A client may also give them new times. So a robot that knows that it h
 them all, until it has caught up with every robot that may hold what that life shared. So does one that
 starts on an empty disk among parked robots, until one of them measures again and shows how old the shift is.
 Their terms are sealed: see `sums/delivery.py`.
+
+A life that doubted its disk only for want of company ceases to, once most of the fleet has vouched for it.
 """
 
 from collections.abc import Mapping, Sequence
@@ -20,8 +22,12 @@ _EVERY = 8  # Measurements whose times stand for their neighbours'.
 
 
 class Backlog:
-    def __init__(self, notes: Mapping[bytes, bytes]) -> None:
+    def __init__(self, notes: Mapping[bytes, bytes], addressed: int) -> None:
+        """The notes recall terms up to that seq."""
         self.last_seq = self._noted = int(notes.get(NOTE, b"-1"))  # Of those in doubt.
+        self._for_good: float = self.last_seq  # Of those that stay in doubt, whoever vouches for the disk.
+        self._recalled, self._is_belied, self._met = addressed, False, set[int]()
+        self.is_vouched = False  # Most robots have been met, and none knows more of it than its disk did.
         self._before_life = -1  # The last seq that is known to be older than this life.
         self._began_t = -inf  # This life began no earlier in the shift, by what robots in reach have said.
         self._times: list[tuple[float, int]] = []  # With seqs, since the last step.
@@ -36,7 +42,7 @@ class Backlog:
 
     def seal(self, last_seq: int) -> None:
         """Records of another kind have the measurements up to that seq."""
-        self.last_seq = max(self.last_seq, last_seq)
+        self.last_seq, self._for_good = max(self.last_seq, last_seq), inf
 
     def doubt(self) -> None:
         """The notes don't know of all that earlier lives have shared."""
@@ -51,7 +57,7 @@ class Backlog:
         """
         if self._is_in_doubt is None:
             peers = (company.lives.keys() | company.hops.keys()) - {company.own[0]}
-            near = peers & company.hops.keys()
+            near, self._is_belied = peers & company.hops.keys(), inherited < 0
             self._is_in_doubt = inherited < 0 or len(near) <= len(peers) / 2 or near.isdisjoint(company.known)
             self._stopped_t = shift_s if inherited < 0 and company.is_late and shift_s > age_s else None
         if self._stopped_t is not None and shift_s > self._stopped_t:
@@ -67,10 +73,21 @@ class Backlog:
         if self._has_forgotten or self._stopped_t is not None:
             self.last_seq = max(self.last_seq, self._last_measured)
 
+    def meet(self, company: Company, addressed: int) -> None:
+        """Once it has issued what is in doubt. Earlier lives are known to have addressed up to that seq."""
+        self._is_belied |= self._has_forgotten or addressed > self._recalled
+        if self._is_belied:
+            self.is_vouched, self._is_in_doubt = False, self._is_in_doubt or self.is_vouched
+        elif company.in_sync and not self.is_vouched:
+            met = self._met = self._met | company.hops.keys()
+            if 2 * len(met) > len(met | company.lives.keys()) and (met - {company.own[0]}) & company.known:
+                self.is_vouched, self._is_in_doubt = True, False
+                self.last_seq = int(min(self.last_seq, self._for_good))
+
     def notes(self, last_seq: int) -> dict[bytes, bytes | None]:
         """A piece that begins in doubt is in doubt to its end, which is now at that seq."""
         self.last_seq = max(self.last_seq, last_seq)
-        is_new, self._noted = self.last_seq > self._noted, self.last_seq
+        is_new, self._noted = self.last_seq != self._noted, self.last_seq
         notes: dict[bytes, bytes | None] = {NOTE: b"%d" % self.last_seq} if is_new else {}
         if self._has_forgotten != self._noted_forgotten:
             notes[FORGOTTEN_NOTE], self._noted_forgotten = (

@@ -1,0 +1,37 @@
+"""Retired path joins the sum of its place, but not while a robot may hold only its records."""
+
+from tests.engines.clustered.fleet.contact import assert_nothing_is_lost, moments
+from tests.engines.clustered.fleet.table import Table, demo
+from tests.engines.clustered.fleet.test_retiring_in_part import LOST_START
+from tests.engines.clustered.fleet.test_retiring_path import raw_pieces
+
+LONG = LOST_START | {"duration_s": 360, "rates.poses_per_s": 10, "rates.closures_per_min": 4}
+
+
+def sealed(table):
+    return sum(held.is_sealed for held in table.engine(0)._mapper._holdings.sums.values())
+
+
+def with_raw_path():
+    table = Table(demo(2, 1, **LONG) | {2: []})
+    table.run_until(22.0)
+    assert raw_pieces(table, 2)
+    return table
+
+
+def test_retired_path_joins_its_place():
+    table = with_raw_path()
+    table.run_until(70.0)
+    assert sealed(table)
+    table.rest().assert_exact(within_m=0.01, within_rad=0.001)
+    assert not sealed(table)
+
+
+def test_but_not_while_a_robot_is_away_with_its_records():
+    table = with_raw_path()
+    table.isolate(2)
+    table.run_until(120.0)
+    table.reboot(0)
+    table.run_until(300.0)
+    assert sealed(table)
+    assert_nothing_is_lost(list(moments(table, 2, 0, seed=1)))
