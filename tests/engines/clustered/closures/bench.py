@@ -33,6 +33,9 @@ class SummedPath:
     def levers(self, window):
         return {}
 
+    def are_joints(self, steps):
+        return steps < 0
+
     def number_of(self, pose):
         return pose
 
@@ -56,6 +59,9 @@ class NoSums:
 
     def each_near(self, landmarks, keeps_up, fewest):
         return []
+
+    def begin_boundaries(self, seqs):
+        return seqs < 0
 
 
 class Bench:

@@ -77,6 +77,5 @@ def test_a_new_drive_that_won_by_a_wrong_clock_while_it_was_off_yields_once_it_m
     swap.assert_stalls()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="for under a second a tag is 12.9 mm off")
 def test_a_peer_is_right_just_after_the_rename():
     assert Trial(new_drives(70022), "clustered").run().violation is None

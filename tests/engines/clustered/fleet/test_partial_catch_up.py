@@ -57,7 +57,6 @@ def after_a_stop(seed):
 
 
 @pytest.mark.parametrize("seed", [1, 2])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tag is 216 mm off until more sums come")
 def test_a_conditional_is_not_used_beside_path_that_it_knows_nothing_of(seed):
     assert_each_is_right(*after_a_stop(seed))
 

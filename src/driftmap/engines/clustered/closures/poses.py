@@ -12,7 +12,7 @@ from driftmap.engines.clustered.closures.ends import clusters
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
-from driftmap.model.arrays import Ints
+from driftmap.model.arrays import Bools, Ints
 
 T = TypeVar("T")
 _MOST_STRAIN = 4.0  # In gates.
@@ -23,6 +23,9 @@ class PathReader(Protocol):
         """None until the piece that holds that pose has been issued."""
 
     def seq_of(self, pose: int) -> int: ...
+
+    def are_joints(self, steps: Ints) -> Bools:
+        """Which of those seqs this life has issued between two pieces."""
 
     def number_of(self, pose: int) -> int:
         """How many poses have a lower id."""
@@ -38,6 +41,9 @@ class PathReader(Protocol):
 class Sums(Surroundings, Protocol):
     def each_near(self, landmarks: Ints, keeps_up: bool, fewest: int) -> list[Gaussian]:
         """As `near`, from every sum that has a frame's worth of them, if there are so many."""
+
+    def begin_boundaries(self, seqs: Ints) -> Bools:
+        """Which of the holder's own seqs are the first of a range in the boundaries, as a joint there is."""
 
 
 def firmed(window: Window, sums: Sums) -> Window:

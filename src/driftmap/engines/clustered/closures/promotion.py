@@ -40,7 +40,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 MOST_SHARE = 0.01  # See journal/retiring-closures.md, as for the rest.
 _MOST_STAKE = 0.07
 # The turn that counts as y = 1. A hundred metres of raw path may hang from nothing else. A prior has rivals.
-_TURN_RAD, _PRIOR_TURN_RAD = 0.00007, 0.001
+TURN_RAD, _PRIOR_TURN_RAD = 0.00007, 0.001
 _SWING_M = 0.0025  # How far a sigma of force may swing a tag that hangs from one sighting.
 _DRAGGED, _LARGEST_CROWD = 0.07, 8  # c, for each closure with the same robot. A larger crowd shares its load.
 _MOVE_M, _MOVE_RAD = 0.002, 0.0002  # The sigma of a pose's error: a fifth of what is promised.
@@ -87,12 +87,12 @@ class Stakes(NamedTuple):
 
     def weighed(self, free: Window) -> list[Weighed]:
         """`free` is the window with no pins."""
-        ends = dict.fromkeys(self.path.ways_on(self.window).tolist(), _TURN_RAD)
+        ends = dict.fromkeys(self.path.ways_on(self.window).tolist(), TURN_RAD)
         dragged, turns = self._at_ends(free, ends | dict.fromkeys(self.window.pins.tolist(), _PRIOR_TURN_RAD))
         whitening, unit, spreads = self.whitening, np.eye(free.group.dof), free.spreads[self.places]
         to_come = np.zeros_like(spreads)
         if (tip := int(free.poses[-1])) not in ends:
-            to_come, more_turns = self._at_ends(free, {tip: _TURN_RAD})
+            to_come, more_turns = self._at_ends(free, {tip: TURN_RAD})
             turns += 0 if self.atlas.goes_beyond(free) else more_turns
         own, dragged, to_come, slack = (
             whitening @ x @ whitening.mT for x in (spreads, dragged, to_come, self.slack + 0 * unit)
