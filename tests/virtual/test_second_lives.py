@@ -81,7 +81,6 @@ def test_protection_is_stated_in_full_near_the_end_of_an_old_disk():
     require_no_violation(CASES[60311])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="in 60725 a pose is 12 mm off, and 60744 loses path")
 @pytest.mark.parametrize("seed", [60725, 60744])
-def test_second_lives_that_the_aimed_search_still_fails(seed):
+def test_a_short_log_withdraws_no_term_that_those_beyond_it_rest_on(seed):
     require_no_violation(CASES[seed])
