@@ -63,6 +63,19 @@ def test_so_does_a_page_of_rows_that_is_overwritten(whole, tmp_path):
         assert_little_is_lost(tmp_path / str(at), whole[:at] + bytes(PAGE) + whole[at + PAGE :])
 
 
+def test_damage_to_the_schema_the_version_or_a_page_that_leads_to_rows_costs_nothing(whole, tmp_path):
+    draw, schema = random.Random(2), range(int.from_bytes(whole[105:107]), PAGE)
+    names = [at + 1 for at in schema if whole.startswith((b"sums", b"journal", b"blocks"), at)]
+    places = 60, 63, 100, 104, 109, *names, *draw.sample(schema, 40)
+    damaged = [flipped(whole, at, draw.randrange(8)) for at in places] + [flipped(whole, 63, 2)]
+    for at in 0, *(at for at in range(PAGE, len(whole), PAGE) if whole[at] == 5):
+        damaged += [whole[:at] + page + whole[at + PAGE :] for page in (bytes(PAGE), draw.randbytes(PAGE))]
+    for n, data in enumerate(damaged):
+        (path := tmp_path / str(n)).write_bytes(data)
+        records, sums, _ = opened(path)
+        assert (records, set(sums)) == (set(RECORDS), set(SUMS)), n
+
+
 def test_a_start_that_is_killed_while_it_rebuilds_loses_no_more(whole, tmp_path):
     SqliteArchive(tmp_path / "archive").close()
     shutil.copyfile(tmp_path / "whole", tmp_path / "archive.damaged")

@@ -12,6 +12,7 @@ from driftmap.model.spans import Held
 
 FORMAT_VERSION = 5
 FORMATS = 4, FORMAT_VERSION  # The first moves up when it is given sums, so opening it needs no room.
+FORMAT_PRAGMAS = "user_version", "application_id"  # The second is a copy, for when the first is damaged.
 
 _Entry = tuple[int, int, int, int, int, bytes, int, int]  # A record, its life and its stop.
 _decode_page = msgspec.msgpack.Decoder(tuple[list[_Entry], list[tuple[Source, int]]]).decode

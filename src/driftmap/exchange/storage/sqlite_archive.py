@@ -21,6 +21,7 @@ from driftmap.exchange.storage import blocks
 from driftmap.exchange.storage.archive import MemoryArchive, Source
 from driftmap.exchange.storage.blocks import Label
 from driftmap.exchange.storage.rows import (
+    FORMAT_PRAGMAS,
     FORMAT_VERSION,
     FORMATS,
     checked,
@@ -56,6 +57,7 @@ CREATE TABLE spans (owner INT, topic INT, last INT, first INT, block INT,
 CREATE TABLE sources (owner INT, life INT, prefix INT, digest INT, crc INT, PRIMARY KEY (owner, life));
 CREATE TABLE journal (page INTEGER PRIMARY KEY, entries BLOB, crc INT);
 PRAGMA user_version = {FORMAT_VERSION};
+PRAGMA application_id = {FORMAT_VERSION};
 COMMIT;
 """
 _BY_SPAN = "SELECT block FROM spans WHERE owner = ? AND topic = ? AND last >= ? AND first <= ?"
@@ -194,7 +196,7 @@ class SqliteArchive(MemoryArchive):
             object, ...
         ] = ()  # As of the last `write_ahead` that is durable: it, and `_written`.
         db = self._db
-        self._format = _format_of(db)
+        self._format = db.execute("PRAGMA application_id").fetchone()[0]
         databases.require_whole(db, "quick_check")
         for owner, life, prefix, digest in map(checked, db.execute("SELECT * FROM sources")):
             self.prefixes[owner, life], self.digests[owner, life] = prefix, digest
@@ -218,10 +220,10 @@ class SqliteArchive(MemoryArchive):
         self._page += 1
 
     def _stored_replaced(self) -> list[Record]:
-        if not self._db.execute("SELECT 1 FROM sqlite_master WHERE name = 'replaced'").fetchone():
+        if not self._db.execute("SELECT 1 FROM sqlite_master WHERE name LIKE 'replaced'").fetchone():
             return []
-        rows = (row for row in self._db.execute("SELECT * FROM replaced") if row == signed(row[0]))
-        return [record for page, _ in rows for record in replaced_page(page)]
+        rows = map(checked, self._db.execute("SELECT * FROM replaced").fetchall())
+        return [record for (page,) in rows for record in replaced_page(page)]
 
     def _write_replaced(self) -> None:
         self._db.execute("CREATE TABLE IF NOT EXISTS replaced (records BLOB, crc INT)")
@@ -311,8 +313,8 @@ class SqliteArchive(MemoryArchive):
         try:
             with self._db:
                 self._db.execute("BEGIN")
-                if self._format != FORMAT_VERSION:
-                    self._db.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+                for name in FORMAT_PRAGMAS if self._format != FORMAT_VERSION else ():
+                    self._db.execute(f"PRAGMA {name} = {FORMAT_VERSION}")
                 sizes = self._paged_sums.write(self._db, ahead)
         except databases.ERRORS as error:
             self._raise_if_damage(error)

@@ -30,7 +30,7 @@ class PagedSums(Sums):
         super().__init__()
         self._unsaved: list[Difference] = []
         self._written_bytes = self.lost_pages = 0
-        if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'sums'").fetchone():
+        if db.execute("SELECT 1 FROM sqlite_master WHERE name LIKE 'sums'").fetchone():
             for page, crc in db.execute("SELECT differences, crc FROM sums ORDER BY page"):
                 if (differences := differences_in(page, crc)) is None:
                     self.lost_pages += 1
