@@ -34,7 +34,7 @@ mistake: only the robot's `start` had been heard. No run counted anything twice,
 | the records that follow a closure's retirement came before its sum | the listener dropped 3 or 4 closures in 2 of 4 contacts, and none with retiring off | mended. The next pin was new, so keeping a pin's old conditional could not help. Its conditional reached back over released pins and put them out of the chain. It now waits if the belief then uses more. That is a count, so as many closures on new pins could still displace old ones |
 | a robot rejects its newest step, which is true, for under a second | `/v1/pose` has 0.62 to 0.98 of the batch's sigma. It happens with retiring off too | open |
 | a peer's survey comes ahead of its path | `peer_age_s` is 14 s for evidence that is 3 s old | open |
-| in `deep`, eight raw closures name a peer's first poses | a settled pose among them is 7.9 mm and 1.8 mrad off, with no fault, and just as far with retiring off | open, and not traced |
+| in `deep`, eight raw closures name a peer's first poses | a settled pose among them is 7.9 mm and 1.8 mrad off, with no fault, and just as far with retiring off | mended: [drift was taken for twin tags](bugs/bug-drift-taken-for-a-twin.md) |
 
 The third and fourth are real losses if the contact ends there. When we killed the owner at that moment and dropped its datagrams in flight, both survivors
 said "settled" without two closures that they had used before.

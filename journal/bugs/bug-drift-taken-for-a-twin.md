@@ -12,3 +12,8 @@ expects a step to hide most of its residual. And a conditional is made from a wi
 **Cost.** One more fit where a tag jumps.
 
 **Test.** `tests/engines/clustered/fleet/test_summed_beside_raw.py`. No test has a real twin that only the wide window shows.
+
+**It came back in `deep`,** where a settled pose was 7.6 mm and 1.7 mrad off among raw closures. I first blamed the conditionals' linearisation, since the closures move those pins by 0.3 m and 80 mrad.
+But the error along the path was a sawtooth, and the conditionals under each tooth named one tag where their neighbours named four. The vehicle had stood for 70 s by one tag, and its gyro's bias had turned
+it by 0.2 rad. On its way back, six tags were 2 to 10 m from their first spots. Parting them explained a χ² of about 100, and whether the fit was quiet depended on the window's edge.
+Now both fits are first credited with what likely errors of calibration explain. Tests: the same file, and `tests/virtual/test_settled_in_deep.py`.

@@ -8,7 +8,6 @@ from driftmap.virtual import VirtualFleet
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pose among raw closures is 1.8 mrad off")
 def test_settled_poses_are_right_among_raw_closures_to_a_peers_first_poses():
     source = open_source("deep", robots=4, seed=94005, overrides={"duration_s": 300})
     fleet = VirtualFleet(source, seed=94005, feed_s=0.5)

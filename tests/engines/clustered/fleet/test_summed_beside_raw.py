@@ -1,6 +1,7 @@
 """Summed and raw path by turns, as where a rough gyro leads between tags that are far apart."""
 
 from driftmap.engines.clustered.path.screening.screening import in_one_place
+from driftmap.formats import open_source
 from driftmap.virtual.twists import Twists
 from driftmap.virtual.worlds import World
 from tests.engines.clustered.drives import chain_of
@@ -39,3 +40,9 @@ def test_a_tag_that_drift_puts_elsewhere_is_not_taken_for_a_twin():
     for log in logs().values():
         chain = chain_of(2, log).part(53, 504)
         assert len(in_one_place(chain, 400).sightings) == len(chain.sightings)
+
+
+def test_nor_are_those_that_a_biased_gyro_has_turned_during_a_long_stand():
+    source = open_source("deep", robots=4, seed=94005, overrides={"duration_s": 300})
+    chain = chain_of(3, list(source.measurements(3))).part(3600, 5544)
+    assert len(in_one_place(chain, 300).sightings) == len(chain.sightings)

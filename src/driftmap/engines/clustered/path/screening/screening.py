@@ -16,9 +16,11 @@ from driftmap.engines.clustered.chain import kernels, spots
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.chain.sensitivity import Sensitivity
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path.issued import NONE
 from driftmap.engines.clustered.path.screening.outages import outage, released
+from driftmap.gaussian.calibration import likely_errors
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -114,12 +116,21 @@ def in_one_place(chain: Chain, place: int) -> Chain:
         out[rows] = visits != visits[np.abs(chain.seen_from[rows] - place).argmin()]
     if not out.any():
         return chain
-    # Tags also jump where a rough gyro has drifted. Then a second place for each explains next to nothing.
+    # Tags also jump where a gyro has drifted. Then a second place for each explains no more than its bias.
     tracks = np.where(out, -1 - chain.tracks, chain.tracks)
-    _, parted, scale = _fitted(replace(chain, sightings=replace(chain.sightings, landmarks=tracks)))
+    apart, parted, scale = _fitted(replace(chain, sightings=replace(chain.sightings, landmarks=tracks)))
     fit, misfit, _ = _fitted(chain)
     most = scale * gate(chain.group.dim * len(np.unique(tracks[out])), _AMBIGUITY)
-    return chain if is_quiet(fit) or abs(misfit - parted) < most else chain.keeping(~out)
+    if is_quiet(fit) or abs(misfit - parted) < most:
+        return chain
+    return chain if abs(misfit - _by_bias(fit) - parted + _by_bias(apart)) < most else chain.keeping(~out)
+
+
+def _by_bias(fit: Fit) -> float:
+    """The χ² that likely errors of calibration explain."""
+    moments = Sensitivity(fit).moments(fit.eliminated(pinned=True))
+    information = moments[:-1, :-1] + np.diag(likely_errors(fit.chain.group) ** -2)
+    return float(moments[-1, :-1] @ np.linalg.solve(information, moments[-1, :-1]))
 
 
 def _jumping(chain: Chain) -> Iterator[tuple[Ints, Floats, Ints]]:
