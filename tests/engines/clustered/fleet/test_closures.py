@@ -84,7 +84,6 @@ def test_a_third_of_the_letters_lost_costs_no_accuracy():
     table.assert_exact()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="agreeing them takes 38 s")
 def test_a_third_of_the_letters_lost_only_delays_the_closures():
     table, rng = Table(crowded(**{"rates.in_bursts": 0.5})), np.random.default_rng(0)
     table.loses = lambda letter: rng.random() < 1 / 3
