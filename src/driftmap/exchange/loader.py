@@ -10,7 +10,7 @@ from driftmap.exchange.flooding.fetch import Ask
 from driftmap.exchange.flooding.repair import Repair
 from driftmap.exchange.flooding.supply import Order, Supply
 from driftmap.exchange.links.channel import ROOM_BYTES, Channel
-from driftmap.exchange.routing.post import LetterQueue, Posted
+from driftmap.exchange.routing.post import NEW, REPEAT, SPARE, LetterQueue, Posted
 from driftmap.exchange.summing.offers import Offers
 from driftmap.exchange.summing.supply import Sent, SumSupply
 from driftmap.exchange.wire import Follows, Frame, encode
@@ -111,7 +111,7 @@ class Loader:
         has_sums, has_runs = sums.fresh or sums.asks, named and supply.orders
         if letters.bytes:
             spare_bytes = NEWS_SHARE_BYTES if has_sums or (has_runs and not supply.only_backlog) else 0
-            self._add_letters(cargo, spare_bytes, self._channel.number % _REPEATS_EVERY == 0)
+            self._add_letters(cargo, spare_bytes, NEW if self._channel.number % _REPEATS_EVERY else REPEAT)
         if has_runs:
             share = (
                 1
@@ -126,14 +126,14 @@ class Loader:
         if has_sums:
             frame.heads, frame.parts = sums.write(self.room_in(frame), cargo.sent)
         if letters.bytes:
-            self._add_letters(cargo, 0, True)
+            self._add_letters(cargo, 0, SPARE)
         if self._repair.outbox:
             frame.mends = self._repair.write(self.room_in(frame))
         if names.given:
             cargo.named = names.send(self._channel.number + 1)
 
-    def _add_letters(self, cargo: Cargo, spare_bytes: int, with_repeats: bool) -> None:
-        taken = self.letters.take(self.room_in(cargo.frame), spare_bytes, with_repeats)
+    def _add_letters(self, cargo: Cargo, spare_bytes: int, down_to: int) -> None:
+        taken = self.letters.take(self.room_in(cargo.frame), spare_bytes, down_to)
         cargo.letters = [*cargo.letters, *taken]
         cargo.frame.parcels = [parcel for parcel, _ in cargo.letters]
 

@@ -15,7 +15,7 @@ from typing import Protocol
 
 from driftmap.exchange.routing.routes import Routes
 from driftmap.exchange.wire import Parcel, encode
-from driftmap.model.messages import Letter
+from driftmap.model.messages import SPARE_CHANNEL, Letter
 
 MAX_WAITING = 4096
 MAX_QUEUED_BYTES = 128_000  # For one neighbour.
@@ -27,6 +27,7 @@ STAMPS = 128  # How often one letter can be sent while it is still remembered.
 MAX_HOPS = 400
 NEAR_HOPS = 3  # A letter that goes no further costs little, so it waits for no company.
 _HOP_S = 0.2  # The queueing that is worth one more hop to avoid.
+NEW, REPEAT, SPARE = range(3)  # The ranks of letters.
 
 Posted = tuple[Parcel, int | None]  # With the neighbour that it came from.
 
@@ -40,29 +41,29 @@ class LetterQueue:
 
     def __init__(self) -> None:
         self.bytes = 0
-        self._queues: tuple[deque[tuple[Posted, int]], ...] = deque(), deque()  # New ones, and repeats.
+        self._queues: tuple[deque[tuple[Posted, int]], ...] = deque(), deque(), deque()  # By rank.
         self._queued: set[tuple[int, int, int, bytes]] = set()
 
     def put(self, posted: Posted) -> bool:
         """Senders repeat what is slow to be answered. A repeat of one that is still here is dropped."""
         if (gist := _gist(posted[0])) in self._queued:
             return True
-        if self.bytes > MAX_QUEUED_BYTES:
+        if self.bytes > MAX_QUEUED_BYTES // (2 if _rank(posted[0]) == SPARE else 1):
             return False
-        self._queues[posted[0].stamp > 0].append((posted, size := len(encode(posted[0]))))
+        self._queues[_rank(posted[0])].append((posted, size := len(encode(posted[0]))))
         self.bytes += size
         self._queued.add(gist)
         return True
 
     def put_back(self, letters: Sequence[Posted]) -> None:
         for posted in reversed(letters):
-            self._queues[posted[0].stamp > 0].appendleft((posted, size := len(encode(posted[0]))))
+            self._queues[_rank(posted[0])].appendleft((posted, size := len(encode(posted[0]))))
             self.bytes += size
 
-    def take(self, room_bytes: float, spare_bytes: int = 0, with_repeats: bool = True) -> list[Posted]:
+    def take(self, room_bytes: float, spare_bytes: int = 0, down_to: int = SPARE) -> list[Posted]:
         """The first that fit. Only the very first may use the room that is to be left spare."""
         taken: list[Posted] = []
-        for queue in self._queues[: 1 + with_repeats]:
+        for queue in self._queues[: 1 + down_to]:
             while queue and queue[0][1] <= room_bytes - (spare_bytes if taken else 0):
                 posted, size = queue.popleft()
                 self._queued.discard(_gist(posted[0]))
@@ -70,6 +71,10 @@ class LetterQueue:
                 room_bytes -= size
                 self.bytes -= size
         return taken
+
+
+def _rank(parcel: Parcel) -> int:
+    return SPARE if parcel.channel == SPARE_CHANNEL else REPEAT if parcel.stamp else NEW
 
 
 def _gist(parcel: Parcel) -> tuple[int, int, int, bytes]:

@@ -7,8 +7,9 @@ import msgspec
 import numpy as np
 
 from driftmap.engines.clustered.wire.terms import Addressed
+from driftmap.model.messages import SPARE_CHANNEL
 
-CHANNEL = 10
+CHANNEL = SPARE_CHANNEL
 
 
 def number_of(body: bytes) -> int:
