@@ -1,9 +1,9 @@
 """How many other robots' closures pull at each robot's path in a sum.
 
 The force on a pose is only in notes. A robot that has lost some learns from these counts that its poses lack
-one. A term names the pose by a need, which a sum's inner side meets and so drops. In its place that side
-lists, for each robot, the range from 0 that has as many numbers as there were. Ranges that touch are joined,
-so it stays one row.
+one. A term has one need of the peer's path for each closure, but a sum drops or merges needs. So its inner
+side lists, for each robot, the range from 0 that has as many numbers as both sides have such closures. Ranges
+that touch are joined, so it stays one row.
 """
 
 from collections import Counter
@@ -12,16 +12,15 @@ from collections.abc import Callable, Iterable, Set
 import numpy as np
 
 from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
-from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, HeldSum
+from driftmap.engines.clustered.sums.held import INNER, SIDES, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
-from driftmap.engines.clustered.sums.separators import is_separator
-from driftmap.engines.clustered.wire.sums import Account, Rows, Share
+from driftmap.engines.clustered.wire.sums import Account, Rows, Share, accounted
 
 
 def pulls_in(account: Account) -> Counter[int]:
-    """By robot, in a term. A separator sum has at least so many: owners name their own poses too."""
+    """By robot, in a term."""
     needs, owned = _sizes(account.needs.tolist()), _sizes(account.ranges.tolist())
-    return Counter({x: n for x, n in needs.items() if x not in owned}) if len(owned) == 1 else needs - owned
+    return Counter({x: n for x, n in needs.items() if x not in owned})
 
 
 def tally_of(held: HeldSum) -> Counter[int]:
@@ -42,10 +41,11 @@ def unanswered(
     robot, logged = holdings.robot, [(holdings.robot, 0, holdings.logged)]
     found = [(account, pulls_in(account)) for account in terms if Coverage.of(account.needs).meets(logged)]
     for name, side in holdings.believed():
-        if (held := holdings.sums[name]).sizes[INNER] and side == INNER:
-            found += [(held.shape().share.account, tally)] if (tally := tally_of(held))[robot] else []
-        elif is_separator(held):
-            found.append((held.account(BOUNDARY), pulls_in(held.account(BOUNDARY))))
+        held = holdings.sums[name]
+        if (side == INNER or not held.sizes[INNER]) and (tally := tally_of(held))[robot]:
+            found.append((accounted([held.shape(x).share.account for x in SIDES]), tally))
+        elif held.term_start:
+            found.append((held.account(side), pulls_in(held.account(side))))
     if not (pulling := [(without_rows(x.ranges, x.rejected), n[robot]) for x, n in found if n[robot]]):
         return 0
     ends = np.array([(owner, seq, seq) for owner, seq in answered()], dtype=np.int64).reshape(-1, 3)

@@ -10,6 +10,7 @@ from driftmap.engines.clustered.wire import account_coding as accounts
 from driftmap.engines.clustered.wire.account_coding import (
     COPIES,
     FIT,
+    NEEDS,
     RANGES,
     TICKS,
     code_beside,
@@ -105,7 +106,7 @@ def _code_gains(coder: Coder, given: list[Ints], inner: Ints, newest: int) -> In
     for side in range(2):
         at = side * ACCOUNT_PARTS
         gains[at + FIT] = np.zeros((1, 2), np.int64)
-        if flag(coder, _SIDE + 2 + side, len(given[at]) > 0):
+        if flag(coder, _SIDE + 2 + side, len(given[at]) + len(given[at + NEEDS]) > 0):
             gains[at] = inner
             for n in range(1 - side, TICKS):
                 gains[at + n] = code_beside(coder, n, given[at + n], inner[:0] if n == COPIES else gains[at])
