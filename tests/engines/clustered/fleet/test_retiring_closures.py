@@ -1,17 +1,20 @@
 """A promoted closure becomes a term once its ground is firm, and takes its pins with it."""
 
 from functools import cache
+from itertools import product
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from driftmap.engines.clustered.closures.cavities import Vector
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.wire.topics import subject_of
 from driftmap.formats import open_source
+from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure
 from driftmap.model.spans import Spans
-from tests.engines.clustered.fleet.contact import assert_nothing_is_lost, moments
+from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, moments
 from tests.engines.clustered.fleet.table import Table, logs_in, renumbered
 
 EARLY_S, LOOK_S = 45.0, 55.0
@@ -106,3 +109,21 @@ def test_a_robot_that_gets_the_withdrawals_before_the_sum_loses_none(seed):
     table.isolate(3)
     table.run_for(45.0)
     assert_nothing_is_lost([*moments(table, 3, 0, 2, sums_last=True)])
+
+
+@pytest.mark.parametrize(("seed", "order"), [(4, 2), (5, 2), (5, 4)])
+def test_nor_do_more_new_closures_beside_them_displace_any(seed, order):
+    table = Table(early_closures(seed) | {3: []})
+    table.run_for(LOOK_S)
+    retired = [(x.owner, table.logs[x.owner][x.first]) for x in waiting(table)[0]]
+    table.isolate(3)
+    table.rest()
+    for (owner, old), ahead in product(retired[::2], (-3, 2, 5)):
+        ends = (owner, old.pose + ahead), (old.peer, old.peer_pose + ahead)
+        value = GROUPS[2].between(*(table.engine(x).poses(pose, pose, 1).means[0] for x, pose in ends))
+        new = replace(old, pose=ends[0][1], peer_pose=ends[1][1], value=value.tolist(), trusted=True)
+        table.give(owner, [replace(new, t=table.logs[owner][-1].t)])
+    table.run_for(5.0)
+    snapshots = [*moments(table.rest(), 3, 0, order, sums_last=True)]
+    assert_nothing_is_lost(snapshots)
+    assert_each_is_right(snapshots[::20], table.logs)
