@@ -41,3 +41,13 @@ Since [closures retire](retiring-closures.md), no pin is passed over, and a term
 **Limits.** Among hundreds of promoted closures, rounds that have started may swing until their limit. Both robots must be in reach when the drag is found, or meet afterwards. Between two rounds a robot may say "settled" for a moment; it was then within 0.2 mrad.
 
 **Tests.** `tests/engines/clustered/fleet/test_late_pins.py`.
+
+## A closure that was agreed, and is not used
+
+A cavity had every closure that its end had heard of. So if a robot went out of range just after its tight closures were answered, a third robot's poses felt them, though no belief used them: 1.2 to 1.3 mrad, and "settled".
+The closure may not have come, or lack the absent robot's pin, or have been rejected by the judge.
+
+Going by what is held would not do: a closure that waits for a pin is held, and one that is still being agreed is not, though its crowd must feel it. So the solve at rest decides. An end whose closure it does without is *idle*,
+and its neighbours' cavities are restated. Any ask or answer from that peer wakes its ends at once, since a term would freeze a force made without them. Both cases are now under 0.3 mrad (`test_unused_closures.py`).
+
+A third robot that is cut off from *both* ends keeps the last cavity that it was told. Its evidence can't say what the other robot has heard since.

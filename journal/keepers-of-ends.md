@@ -48,5 +48,5 @@ The count is in the same increment as the term, so no belief has one without the
 always empty, so no format changes. At rest a robot that has lived before compares each sum's count with the ends that it has for that sum's seqs. If any lack, it says
 `stalled`, and how many. In the tests that is exact, for nearly 400 missing and for one. Two closures on one pose go in separate terms, since a term's needs are a set.
 
-Separator sums and flooded terms keep their needs, so they are counted from those. For a separator that is a lower bound: two closures on one pose count once, and could
-hide one that is missing. Sums of earlier releases have no counts. The search excuses this stall only for a robot that has lost notes, and has a closure whose other end is away or has lost notes too.
+Flooded terms keep their needs, so they are counted from those. Separator sums were too, but two closures on one pose counted once, and a robot that lacked one said "settled".
+Now a sum's one count is of both its sides, and an increment may state it for an inner side that gains no range. Sums of earlier releases have no counts. The search excuses this stall only for a robot that has lost notes, and has a closure whose other end is away or has lost notes too.

@@ -91,7 +91,6 @@ In space the growth slows to a tenth, but had not stopped. New ground there stil
 - **Both ends must live and meet.** What waited when a robot died stays raw. That is bounded by the new ground that it drove, and not by the shift.
 - **Closures beside a prior** stay, since the gap knows nothing of the prior. So do those with no common tags, those within one robot, and those that both robots flooded.
 - **Conditionals are dear to keep.** Each new term moves the pins within hundreds of poses, and checking one takes 10 ms in space. That was half of all CPU on old ground. Sparing answers that work while the robot drives left its poses up to 11.6 mm and 1.4 mrad off, and was taken back.
-- **A cavity has every agreed closure,** even one that later leaves the evidence. Beside tight closures that can move a third robot's pose by about 1 mrad while it lasts (reasoned, from the case above).
 - Anchors are not folded.
 
 **Tests.** `tests/engines/clustered/fleet/test_retiring_closures.py` and `test_old_ground.py`.

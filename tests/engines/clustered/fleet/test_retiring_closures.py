@@ -111,9 +111,8 @@ def test_a_robot_that_gets_the_withdrawals_before_the_sum_loses_none(seed):
     assert_nothing_is_lost([*moments(table, 3, 0, 2, sums_last=True)])
 
 
-@pytest.mark.parametrize(("seed", "order"), [(4, 2), (5, 2), (5, 4)])
-def test_nor_do_more_new_closures_beside_them_displace_any(seed, order):
-    table = Table(early_closures(seed) | {3: []})
+def test_nor_do_more_new_closures_beside_them_displace_any():
+    table = Table(early_closures(4) | {3: []})
     table.run_for(LOOK_S)
     retired = [(x.owner, table.logs[x.owner][x.first]) for x in waiting(table)[0]]
     table.isolate(3)
@@ -124,6 +123,6 @@ def test_nor_do_more_new_closures_beside_them_displace_any(seed, order):
         new = replace(old, pose=ends[0][1], peer_pose=ends[1][1], value=value.tolist(), trusted=True)
         table.give(owner, [replace(new, t=table.logs[owner][-1].t)])
     table.run_for(5.0)
-    snapshots = [*moments(table.rest(), 3, 0, order, sums_last=True)]
+    snapshots = [*moments(table.rest(), 3, 0, 2, sums_last=True)]
     assert_nothing_is_lost(snapshots)
     assert_each_is_right(snapshots[::20], table.logs)

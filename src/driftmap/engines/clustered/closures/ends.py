@@ -44,6 +44,7 @@ def row_type(dof: int) -> np.dtype[Any]:
             ("owned", "?"),
             ("heard", "?"),  # False while the owner waits for its first answer.
             ("kept", "?"),  # A keeper has what it has heard.
+            ("idle", "?"),  # The last belief at rest did without its closure, so no cavity has its pull.
             ("matrices", "<f4", (len(Matrix), dof, dof)),
             ("vectors", "<f4", (len(Vector), dof)),
         ]
@@ -142,7 +143,8 @@ class Run:
 
     def cavities(self) -> Cavities:
         rows, dim = self.rows, self._group.dim
-        means, roots, moves = cavities.drifts(*numbers_of(rows), rows["heard"].copy(), rows["peer"].copy())
+        pulls = rows["heard"] & ~rows["idle"]
+        means, roots, moves = cavities.drifts(*numbers_of(rows), pulls, rows["peer"].copy())
         moves = np.abs(moves[..., 0])
         moves[:, dim:] *= _TOLERANCE_M / _TOLERANCE_RAD
         return Cavities(means[..., 0], roots, moves.max(axis=1) / _TOLERANCE_M)
@@ -187,11 +189,13 @@ class Ends:
         keys = {int.from_bytes(key[len(NOTE) :]): key for key in notes if key.startswith(NOTE)}
         self.pages: SortedDict[int, int] = SortedDict(dict.fromkeys(keys, 0))  # Each with its last change.
         self._unkept: set[int] = set()
+        self._idle_with: set[int] = set()  # Peers.
         for page, key in keys.items():
             self._shelf.put(page, note := notes.pop(key))
             rows = np.frombuffer(note, self._type)
             if rows["heard"].tobytes() != rows["kept"].tobytes():
                 self._unkept.add(page)
+            self._idle_with.update(rows["peer"][rows["idle"]].tolist())
         self._unsaved: set[int] = set()
         self._stale: set[int] = set()
 
@@ -239,6 +243,24 @@ class Ends:
         rows["kept"] |= np.array([versions.get(key) == version for key, version in heard], np.bool_)
         self._shelf.put(page, rows.tobytes())
         self._unsaved.add(page)
+
+    def set_idle(self, are_idle: Callable[[Rows], Bools]) -> bool:
+        """Returns whether that changes any. It reads every page."""
+        rows = self.rows(self.pages)
+        is_idle = are_idle(rows)
+        self._idle_with = set(rows["peer"][is_idle].tolist())
+        pages = np.unique(rows["pose"][is_idle != rows["idle"]] // PAGE_POSES).tolist()
+        for page in pages:
+            run = self.around(page * PAGE_POSES, (page + 1) * PAGE_POSES - 1)
+            at = run.rows["pose"] // PAGE_POSES == page
+            run.rows["idle"][at] = is_idle[rows["pose"] // PAGE_POSES == page]
+            self.store(run, run.cavities())
+        return bool(pages)
+
+    def wake(self, peer: int) -> None:
+        """Closures are being agreed with that robot again, so its idle ones are about to be used."""
+        if peer in self._idle_with:
+            self.set_idle(lambda rows: rows["idle"] & (rows["peer"] != peer))
 
     def take_unkept(self) -> set[int]:
         """The pages that may have heard something since the last call."""

@@ -18,6 +18,8 @@ from driftmap.engines.clustered.closures.ends import (
 from driftmap.engines.clustered.contract import Standing
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.beliefs import Evidence
+from driftmap.model.ranges import within
 from driftmap.system.shelf import Shelf
 
 _BLOCK_POSES = 4 * PAGE_POSES  # Solved together, so that a force doesn't depend on the range asked for.
@@ -34,7 +36,17 @@ def standing(robot: int, rows: Rows, believed: Standing) -> tuple[Bools, Bools]:
         at = np.flatnonzero((owners == owner) & rows["heard"])
         terms[at] = believed.includes(owner, rows["seq"][at])
         raw[at] = believed.has_raw(owner, rows["seq"][at])
-    return terms | raw, terms
+    return terms | (raw & ~rows["idle"]), terms
+
+
+def are_unused(robot: int, evidence: Evidence, rows: Rows) -> Bools:
+    """Which ends' closures have been agreed, and have no say in a belief with that evidence."""
+    owners, unused = np.where(rows["owned"], robot, rows["peer"]), rows["heard"].copy()
+    for owner in evidence.included.keys() & set(owners.tolist()):
+        seqs, rejected = rows["seq"][at := owners == owner], evidence.rejected
+        is_rejected = np.isin(seqs, rejected[rejected[:, 0] == owner, 1])
+        unused[at] &= is_rejected | ~within(evidence.included[owner], seqs)
+    return unused
 
 
 def forces_on(group: Group, rows: Rows, pulls: Bools) -> Floats:
@@ -47,7 +59,7 @@ def unsure_shifts(robot: int, rows: Rows, believed: Standing, can_reach: Callabl
 
     Those may be out of the evidence, for want of a pin that only such a robot can state.
     """
-    heard, shifts = rows["heard"].copy(), np.zeros(len(rows))
+    heard, shifts = rows["heard"] & ~rows["idle"], np.zeros(len(rows))
     is_unsure = heard & [not can_reach(peer) for peer in rows["peer"].tolist()]
     is_unsure[is_unsure] = ~standing(robot, rows[is_unsure], believed)[1]
     if is_unsure.any():
