@@ -29,7 +29,7 @@ The robot's output and `links.archive_damage` say what happened, also for the bl
 That still went by the schema, so damage to it, to the version or to a table's root page cost a table or all of them. Now the first page is replaced by an empty one, and every
 other page is read as if it were a table's root. A row's shape and checksum say which table it is of. SQLite does the parsing, which spared us a reader of its pages and its write-ahead file.
 The version has a second copy in the header. Flipping two bits of each byte of the header and schema then showed two silent losses: a table's name in another case passed for a missing
-table, and a relics' row that failed its checksum was skipped with no word. With those mended, none of these flips costs a row. A lost page of sums leaves those sums at an older version.
+table, and a relics' row that failed its checksum was skipped with no word. Worse, damage that a start met in a block set the file aside twice, and the second time deleted it. With those mended, none of these flips costs a row. A lost page of sums leaves those sums at an older version.
 Correcting one bit by its CRC was not built: a page of 100 kB with worse damage would pass as corrected once in 5,000 times.
 
 ## A slow disk

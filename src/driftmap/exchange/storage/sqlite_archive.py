@@ -139,7 +139,7 @@ class SqliteArchive(MemoryArchive):
     def _set_aside_if_damaged(self, error: Exception) -> None:
         if databases.code_of(error) not in databases.NO_ROOM:
             self._db.close()
-            if databases.is_damage(error, self._path):
+            if self._path.exists() and databases.is_damage(error, self._path):  # It may be aside already.
                 databases.move(self._path, self._aside)
 
     @property
