@@ -74,6 +74,17 @@ the batch's and cut by a tenth, came out at 0.9448, with that robot named.
 - **The fleet's tests ran the installed package**, not the checkout, so the first version of the calls between
   machines passed them without having been run.
 
+## Proving covariances in time
+
+After 4 hours of 400 robots, 126 of 8.8 million covariances were under their bound. Two took 21 s to solve for, since each step of the iteration moves every closure's ends. The audit
+began on 124 at once and looked at its 300 s only afterwards, so it was stopped by hand, with promise 3 unchecked.
+
+A pose is under its bound because a raw closure on it has tightened it, and any subset of the closures gives a bound too. So a doubt is first solved with the 33 ends nearest to it along its path,
+which asks a few desks. Only what that doesn't clear gets a rough solve with all closures, and only what that doesn't clear an exact one. The limit is looked at before each solve.
+Of 173 doubts among six robots with tight closures, whose sigmas were 1.02 times the batch's, 5 needed the second step and none the third. The large shift was not audited again.
+
+A rough bound used to be labelled exact, so a ratio to it was reported as one to the batch. It is now labelled a bound.
+
 ## Two figures that could flatter
 
 The **floor** scaled each link's bytes by the whole fleet's share sent until the settle time. With summaries standing

@@ -154,3 +154,10 @@ def test_quiet_residuals_rule_out_bending_only_if_there_are_enough_of_them(closu
 def test_a_sigma_ratio_to_an_upper_bound_is_labelled_so(world, limits, is_bounded):
     verdict, _ = error_bars(world, [widened(answer, 1.4) for answer in world.answers()], limits)
     assert verdict.held and ("to an upper bound" in verdict.detail) is is_bounded
+
+
+def test_no_solve_is_begun_once_the_time_for_proving_is_up(world):
+    steps, limits = [], replace(FEW_SAMPLES, sampled_covariances=400, proving_s=0.0)
+    findings = Auditor(world.logs, limits=limits, progress=steps.append).examine_alike(world.answers())
+    assert promises.error_bars(findings).held is None
+    assert not [step for step in steps if "covariances" in step]

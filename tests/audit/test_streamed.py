@@ -161,3 +161,14 @@ def test_a_small_sample_finds_error_bars_that_are_all_a_little_tight_or_one_that
     assert verdict(answers).held
     assert verdict([widened(s, 0.998) for s in answers]).held is False
     assert verdict([spoiled(first, "poses", "covariances", lambda c: c / 4), *others]).held is False
+
+
+def test_the_closures_beside_a_pose_prove_most_of_what_they_have_tightened():
+    shift = open_source("tight-closures", robots=6, overrides={"duration_s": 120, "partitions": []})
+    evidence, steps = everything(shift.measurements, shift.robots, shift.truth().false), []
+    answers = [widened(x, 1.02) for x in perfect_answers(shift.measurements, evidence, shift.robots)]
+    findings = Auditor(shift.measurements, limits=ITERATED, progress=steps.append).examine_alike(answers)
+    assert not any(finding.unproven or finding.smallest_ratio < 0.9995 for finding in findings)
+    near, *whole = (step for step in steps if "covariances" in step)
+    assert near.endswith("the closures beside them")
+    assert sum(int(step.split()[2]) for step in whole) < int(near.split()[2]) / 10

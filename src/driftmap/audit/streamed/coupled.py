@@ -21,14 +21,33 @@ _MAX_STEPS = 2000
 _SOLVED_SIGMAS = 1e-6
 _STEP_SHARE = 1e-2  # A Gauss-Newton step may be off by this share of what it does to the closures.
 VARIANCE_SHARE = 2e-5  # A slack within which a covariance counts as exact.
+_NEAREST = 16  # Closures' ends on each side of a pose.
 _NUMBERS_AT_ONCE = 6_000_000  # In the right-hand sides that are solved together.
 
 
 class Coupled:
-    def __init__(self, plan: Plan, spread: Spread, state: Floats) -> None:
-        self._spread, self._ends, self._dof = spread, plan.ends, plan.direct.group.dof
-        self._slopes, self._residual = _linearised(plan, state)
-        self._at_once = max(1, _NUMBERS_AT_ONCE // max(len(self._residual), 1))
+    def __init__(self, spread: Spread, ends: Ints, slopes: sparse.csr_matrix, residual: Floats) -> None:
+        self._spread, self._ends, self._slopes, self._residual = spread, ends, slopes, residual
+        self._dof, self._at_once = spread.gradient.shape[1], max(1, _NUMBERS_AT_ONCE // max(len(residual), 1))
+
+    @classmethod
+    def of(cls, plan: Plan, spread: Spread, state: Floats) -> "Coupled":
+        return cls(spread, plan.ends, *_linearised(plan, state))
+
+    def beside(self, poses: Sequence[int]) -> "Coupled":
+        """With only the closures nearest to those poses along their paths, so its covariances are bounds.
+
+        Those are nearly all that tightens a pose, and a solve with them asks only a few desks.
+        """
+        dof, is_near = self._dof, np.zeros(len(self._ends), dtype=bool)
+        for at in np.searchsorted(self._ends, poses).tolist():
+            is_near[max(at - _NEAREST, 0) : at + _NEAREST + 1] = True
+        ends = self._slopes.indices[::dof].reshape(-1, 2) // dof
+        rows = np.flatnonzero(is_near[ends].any(axis=1))
+        kept, renumbered = np.unique(ends[rows].ravel(), return_inverse=True)
+        across = renumbered[:, None] * dof + np.arange(dof)
+        slopes = _matrix(self._slopes.data.reshape(-1, 2, dof)[rows], across, len(kept))
+        return Coupled(self._spread, self._ends[kept], slopes, self._residual[rows])
 
     def step(self) -> tuple[Floats, float]:
         """The Gauss-Newton step by variable, and the cost that it leads to."""
@@ -145,5 +164,11 @@ def _linearised(plan: Plan, state: Floats) -> tuple[sparse.csr_matrix, Floats]:
         slopes[rows, 1, : for_b.shape[2]] = for_b.reshape(residual.size, -1)
         ends = np.repeat(np.column_stack([end_of[chunk.a], end_of[chunk.b]]), residual.shape[1], axis=0)
         across[rows] = ends[:, :, None] * dof + np.arange(dof)
-    entries = slopes.ravel(), across.ravel(), np.arange(count + 1) * 2 * dof
-    return sparse.csr_matrix(entries, shape=(count, len(plan.ends) * dof)), residuals
+    return _matrix(slopes, across, len(plan.ends)), residuals
+
+
+def _matrix(slopes: Floats, columns: np.ndarray, ends: int) -> sparse.csr_matrix:
+    """From arrays by row, end and coordinate."""
+    count, _, dof = slopes.shape
+    entries = slopes.ravel(), columns.ravel(), np.arange(count + 1) * 2 * dof
+    return sparse.csr_matrix(entries, shape=(count, ends * dof))

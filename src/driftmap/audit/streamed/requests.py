@@ -147,7 +147,7 @@ class Overview(Request[None]):
     landmark_state: Floats
     held: Ints  # Rows of an origin's label and a landmark's place in `landmark_ids`.
     marginals: Floats  # Of the poses and then the landmarks, as in `crosses` below.
-    sharp: list[tuple[int, int, Floats]]  # A variable, an origin and the exact covariance.
+    sharp: list[tuple[int, int, Floats, bool]]  # As in `Sharp.solved`.
 
 
 class Comparing(Request[Finding]):

@@ -4,6 +4,8 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import takewhile
+from math import inf
 from typing import ClassVar
 
 import numpy as np
@@ -78,11 +80,22 @@ class StreamedSolution(Solution):
     def sharpen(self, wanted: Sequence[tuple[int, int]]) -> None:
         self.sharpen_kept([(int(self.plan.shared[v]), int(self.plan.shared[origin])) for v, origin in wanted])
 
-    def sharpen_kept(self, wanted: Sequence[tuple[int, int]], slack: float = VARIANCE_SHARE) -> None:
-        """Like `sharpen`, for variables as `kept` numbers them. `slack` is as in `Coupled.covariances`."""
+    def sharpen_kept(
+        self, wanted: Sequence[tuple[int, int]], slack: float = VARIANCE_SHARE, deadline_s: float = inf
+    ) -> None:
+        """Like `sharpen`, for variables as `kept` numbers them. It begins no solve after the deadline.
+
+        `slack` is as in `Coupled.covariances`. If it is infinite, only the closures beside a pose are used.
+        """
         groups = [self.kept.coordinates(np.array([variable]), origin) for variable, origin in wanted]
-        for pair, (bound, exact) in zip(wanted, self.coupled.covariances(groups, slack), strict=True):
-            self.sharp.add(*pair, bound, exact)
+        if slack < inf:
+            found = self.coupled.covariances(groups, slack)
+        else:
+            near = self.coupled.beside(poses := [pose for pose, _ in wanted])
+            each = zip(poses, groups, strict=True)
+            found = (next(near.beside([pose]).covariances([group], _ROUGH**2)) for pose, group in each)
+        for pair in takewhile(lambda _: time.monotonic() < deadline_s, wanted):
+            self.sharp.add(*pair, *next(found), is_exact=slack <= VARIANCE_SHARE)
 
     def examine(
         self,
@@ -94,29 +107,32 @@ class StreamedSolution(Solution):
     ) -> list[Finding]:
         """Compares each at its robot's desk, and solves for the covariances that the bounds leave in doubt.
 
-        That ends when none is left, when one is too tight, or when a round ends after `proving_s`. If the
-        bounds leave no doubt, a sample shows their slack.
+        Each gets ever nearer bounds, until one clears it or is exact. That ends when none is left, when one
+        is too tight, or after `proving_s`. If the bounds leave no doubt, a sample shows their slack.
         """
-        findings, deadline_s = self._compare(snapshots, final), time.monotonic() + proving_s
+        findings = self._compare(snapshots, final)
         if final and self.errors is None and any(finding.is_wide for finding in findings):
             self.errors, self.explained = self.spread.errors(self.loaded(), self.fit)
             findings = self._compare(snapshots, final)
+        deadline_s = time.monotonic() + proving_s
         rows = sum(f.root.shape[0] * f.root.shape[1] for f in self.plan.iterated)
         samples = min(samples, max(_SAMPLED_ROWS // max(rows, 1), _FEWEST_SAMPLES))
         if rows and final and not any(f.unproven for f in findings):
             say(f"solving for {samples // 2} exact covariances")
-            self.sharpen_kept(self._spread_out(samples // 2))
+            self.sharpen_kept(self._spread_out(samples // 2), deadline_s=deadline_s)
         # Where doubts are many, a small sample is likely to show that the error bars are too tight.
         count = samples if len(_sample_of(findings, 8 * _ROUND * samples)) > _ROUND * samples else 0
         while not _are_tight(findings) and (wanted := _sample_of(findings, count or 4 * _ROUND * samples)):
-            for slack in _ROUGH, VARIANCE_SHARE:
-                say(f"solving for {len(wanted)} covariances to {slack:.3%}")
-                self.sharpen_kept(wanted, slack)
-                if not _are_tight(findings := self._compare(snapshots, final)):
-                    break
+            until_s = inf if count else deadline_s
+            for slack in inf, _ROUGH, VARIANCE_SHARE:
+                if time.monotonic() >= until_s:
+                    return findings
+                if some := [x for x in wanted if slack < inf or x[0] < self.kept.variables.first_landmark]:
+                    how = f"to {slack:.3%}" if slack < inf else "with the closures beside them"
+                    say(f"solving for {len(some)} covariances {how}")
+                    self.sharpen_kept(some, slack, until_s)
+                    wanted = _still_in_doubt(wanted, findings := self._compare(snapshots, final))
             count = 0
-            if time.monotonic() > deadline_s:
-                break
         return findings
 
     def _spread_out(self, count: int) -> list[tuple[int, int]]:
@@ -172,6 +188,15 @@ class StreamedSolution(Solution):
 
 def _are_tight(findings: Sequence[Finding]) -> bool:
     return any(finding.smallest_ratio < LEAST_RATIO for finding in findings)
+
+
+def _still_in_doubt(wanted: list[tuple[int, int]], findings: Sequence[Finding]) -> list[tuple[int, int]]:
+    if any(f.unproven != sum(len(rows) for _, rows in f.doubts) for f in findings):
+        return wanted  # They list only some.
+    listed = {
+        (int(v), int(origin)) for f in findings for _, rows in f.doubts for _, v, origin in rows.tolist()
+    }
+    return [pair for pair in wanted if pair in listed]
 
 
 def _evenly(items: np.ndarray, count: int) -> np.ndarray:
