@@ -14,7 +14,7 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
 
 LEVER_M, STEP_M = 10.0, 0.002
-GAIN_STEP, SKEW_STEP, SIZES_PER_OCTAVE = 1 / 32, 1 / 4, 4
+GAIN_STEP, SKEW_STEP, SIZES_PER_OCTAVE = 1 / 32, 1 / 16, 16
 UP = -1  # As the last tag: a point that is `LEVER_M` straight above the frame's origin, for path with tilts.
 _LATEST_MS = 2**53
 Numbers = tuple[int, ...]
