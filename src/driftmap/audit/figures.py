@@ -183,12 +183,15 @@ class ErrorBars(msgspec.Struct):
     noise_scale: float  # The largest that an answer stated.
     covariances: int
     unproven: int  # Of those, how many are under an upper bound, and were not solved for in time.
+    clearances: int = 0  # Points of routes whose 95% clearance was compared,
+    truly_clear: float | None = None  # and the share of them that truly have as much.
 
     @classmethod
     def of(cls, final: Sequence[Finding], earlier: Sequence[Finding]) -> "ErrorBars":
         nouns = sorted({noun for f in final for noun in f.ratios})
         by_noun = {noun: _all(f.ratios[noun] for f in final if noun in f.ratios) for noun in nouns}
         ratios = _all(by_noun.values())
+        is_clear = [each for f in earlier for each in f.truly_clear.tolist()]
         return cls(
             _finite(min((f.smallest_ratio for f in (*final, *earlier)), default=np.inf)),
             float(np.median(ratios)) if len(ratios) else None,
@@ -196,6 +199,8 @@ class ErrorBars(msgspec.Struct):
             max((f.noise_scale for f in final), default=1.0),
             sum(f.covariances for f in final),
             sum(f.unproven for f in final),
+            sum(f.clearances for f in earlier),
+            sum(is_clear) / len(is_clear) if is_clear else None,
         )
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Literal
 
 from driftmap.model.answers import Snapshot
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import LinkEvent, Truth
@@ -63,6 +63,21 @@ class Repeat:
     what: str  # Such as "replay" or "restart".
     before: Answer
     after: Answer
+
+
+@dataclass(frozen=True)
+class Leg:
+    """A straight route in a straight tunnel, and the clearance that a client is given at points along it."""
+
+    across: Floats  # In plan, from the route towards the centre line,
+    aside_m: float  # which is so far away.
+    room_m: float  # Between a vehicle on that line and either wall.
+    confidence: float
+    tags: Ints
+    clearances_m: Floats
+
+
+Legs = Callable[[Snapshot], Iterable[Leg]]
 
 
 @dataclass(frozen=True)
@@ -135,3 +150,4 @@ class Observations:
     failures: Sequence[str] = ()  # Such as a robot that crashed. Any one fails the run.
     notes: Sequence[str] = ()
     stations: Sequence[int] = ()  # The robots that are fixed radios. They are judged as the others are.
+    legs_of: Legs | None = None  # The clearances that a client gets from a planner's map.

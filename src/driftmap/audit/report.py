@@ -9,6 +9,7 @@ import msgspec
 
 from driftmap.audit import figures, promises
 from driftmap.audit.auditor import Auditor, Limits
+from driftmap.audit.checks.clearance import examine_clearances
 from driftmap.audit.checks.compare import Finding
 from driftmap.audit.checks.queries import announce, examine_queries
 from driftmap.audit.checks.review import Batch, Review, reviewing
@@ -122,6 +123,9 @@ class _Findings:
         self._earlier += examine_queries(auditor, queries, hints)
         for query, finding in zip(queries, self._earlier, strict=True):
             self._false_claims += false_claim(query.snapshot, finding, run.quiet_s)
+        if run.legs_of:
+            planners = {query.snapshot.robot: query.snapshot for query in queries}
+            self._earlier += examine_clearances(auditor, [*planners.values()], run.legs_of, hints)
         history = History(run.acknowledged, run.link_changes, run.links)
         self._watch(history)
         self._state_floor = state_floor_s(

@@ -22,6 +22,7 @@ from driftmap.fleet.auditing.gather import AT_ONCE, Gathered, save_samples
 from driftmap.fleet.auditing.history import LinkHistory
 from driftmap.fleet.auditing.hosting import Host, local_desks
 from driftmap.fleet.auditing.hosts import HostLostError, Hosts
+from driftmap.fleet.auditing.routes import legs_of
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.folders.shifts import FurtherShift, today
@@ -246,6 +247,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         failures=[failure for record in records for failure in record.failures],
         notes=list(dict.fromkeys([*getattr(source, "notes", ()), *(n for r in records for n in r.notes)])),
         stations=stations_of(source),
+        legs_of=legs_of,
     )
 
 

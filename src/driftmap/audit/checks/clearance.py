@@ -1,0 +1,77 @@
+"""The client's clearance on a robot's map, beside the batch solution and the truth.
+
+Each route is one straight leg in a straight tunnel, so the audit needs none of the client's geometry:
+the room is the distance to one wall, less the map's error towards it.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from scipy.special import chdtri
+
+from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks.compare import LEAST_RATIO, Finding
+from driftmap.audit.observed import Answer, Leg, Legs
+from driftmap.audit.solving.problem import MINE, UNKNOWN
+from driftmap.audit.solving.solution import SOLVED_M, Solution
+from driftmap.audit.streamed.abstract import whole
+from driftmap.model.answers import Snapshot
+from driftmap.model.arrays import Floats
+from driftmap.model.beliefs import Estimates
+from driftmap.model.source import Truth
+
+_ROUNDING_M = 1e-6
+
+
+def examine_clearances(
+    auditor: Auditor, answers: Sequence[Answer], legs_of: Legs, hints: Sequence[Snapshot] = ()
+) -> list[Finding]:
+    """A finding for each answer that gives a route in the mine's frame, for `promises.error_bars`."""
+    findings = []
+    for _, snapshot in auditor.parsed(answers):
+        if (solution := auditor.solution(snapshot, hints)) is None or solution.last_step_m > SOLVED_M:
+            continue
+        finding, snapshot, truth = Finding(snapshot.robot), whole(snapshot), auditor.truths([])
+        for leg in legs_of(snapshot):
+            _note(finding, leg, snapshot.landmarks, solution, truth)
+        findings += [finding] * bool(finding.clearances)
+    return findings
+
+
+def _note(
+    finding: Finding,
+    given: Leg,
+    tags: Estimates,
+    solution: Solution,
+    truth: Truth | None,
+) -> None:
+    found = solution.variables.landmarks(given.tags)
+    if (given.tags < 0).any() or UNKNOWN in found or not solution.ties.tied(found, MINE).all():
+        return  # It claims no room, or else its map is at fault.
+    gate, across = chdtri(2, 1 - given.confidence), given.across
+
+    def excess_m() -> Floats:
+        variances = solution.covariances(found, MINE)[:, :2, :2] @ across @ across
+        return given.clearances_m - (given.room_m - given.aside_m - LEAST_RATIO * np.sqrt(gate * variances))
+
+    if len(doubted := np.unique(found[(excess_m() > _ROUNDING_M) & ~solution.exact(found, MINE)])):
+        solution.sharpen([(variable, MINE) for variable in doubted.tolist()])
+    if (over_m := excess_m() * solution.exact(found, MINE)).max() > _ROUNDING_M:
+        tag = given.tags[over_m.argmax()]
+        finding.faults.append(
+            f"gives a route {over_m.max():.3f} m more clearance than the batch, by tag {tag}"
+        )
+    finding.clearances += len(found)
+    if not truth:
+        return
+    is_known = np.array([x in truth.landmarks and x not in truth.second_places for x in given.tags.tolist()])
+    rows = tags.ids.searchsorted(ids := given.tags[is_known])
+    errors = np.reshape([truth.landmarks[tag][:2] for tag in ids.tolist()], (-1, 2)) - tags.means[rows, :2]
+    is_clear = (
+        given.clearances_m[is_known] <= given.room_m - np.abs(given.aside_m - errors @ across) + _ROUNDING_M
+    )
+    finding.truly_clear = np.append(finding.truly_clear, is_clear)
+    # How often the truth may be outside the tags' ellipses is for `coverage` to judge.
+    squares = np.einsum("ni,nij,nj->n", errors, np.linalg.pinv(tags.covariances[rows, :2, :2]), errors)
+    if len(wrong := ids[~is_clear & (squares < gate)]):
+        finding.faults.append(f"gives a route more clearance than it has, though tag {wrong[0]} is as stated")

@@ -1,0 +1,48 @@
+"""The audit holds the client's clearance to the batch solution and to the truth."""
+
+from dataclasses import replace
+
+import pytest
+
+from driftmap.audit.auditor import Auditor, Limits
+from driftmap.audit.checks.clearance import examine_clearances
+from driftmap.audit.observed import Answer
+from driftmap.clearance import clearance_of
+from driftmap.fleet.auditing import routes
+from tests.audit.test_streamed import ITERATED
+from tests.audit.worlds import gallery, widened
+
+
+def findings_for(world, snapshot, limits=None):
+    return examine_clearances(
+        Auditor(world.logs, world.truth(), limits=limits), [Answer(0, 1.0, 1.0, snapshot)], routes.legs_of
+    )
+
+
+@pytest.mark.parametrize("limits", [Limits(), ITERATED])
+@pytest.mark.parametrize("dim", [2, 3])
+def test_the_batchs_own_map_passes_and_a_tighter_one_does_not(dim, limits):
+    snapshot = (world := gallery(dim, offset=3e6)).answers()[0]
+    [right], [tight] = (findings_for(world, each, limits) for each in (snapshot, widened(snapshot, 0.98)))
+    assert right.clearances == len(right.truly_clear) > 50
+    assert not right.faults and "more clearance than the batch" in tight.faults[0]
+
+
+def test_the_truth_has_that_clearance_as_often_as_stated():
+    worlds = (gallery(seed=seed) for seed in range(60))
+    shares = [findings_for(world, world.answers()[0])[0].truly_clear.mean() for world in worlds]
+    assert sum(shares) / len(shares) >= routes.CONFIDENCE
+
+
+def test_a_client_that_forgets_the_error_bars_fails_on_both_counts(monkeypatch):
+    def careless(route, walls, tags, *more):
+        return clearance_of(route, walls, replace(tags, covariances=0 * tags.covariances), *more)
+
+    monkeypatch.setattr(routes, "clearance_of", careless)
+    [finding] = findings_for(world := gallery(), world.answers()[0])
+    assert all(any(words in fault for fault in finding.faults) for words in ("than the batch", "than it has"))
+
+
+def test_a_map_in_a_local_frame_has_no_route():
+    world = gallery(anchored=False)
+    assert not findings_for(world, world.answers()[0])
