@@ -12,7 +12,7 @@ from driftmap.engines.clustered.evidence.tellings import fullest
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
-from driftmap.engines.clustered.wire.sums import Account, Rows, own_and_other_needs
+from driftmap.engines.clustered.wire.sums import Account, own_and_other_needs
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import merged, size_of, within
 
@@ -62,9 +62,13 @@ class OneRobots:
         return _union(self.summed, [self._raw] if len(self._raw) else [])
 
     @cached_property
-    def pulling(self) -> list[tuple[Ints, Rows]]:
+    def pulling(self) -> list[tuple[Ints, dict[int, Ints]]]:
         """The ranges of closures' terms, each with the seqs of other robots' paths that it needs."""
-        return [(x.ranges[:, 1:], peers) for x in self._terms if (peers := own_and_other_needs(x)[1])]
+        terms = ((x, np.array(peers)) for x in self._terms if (peers := own_and_other_needs(x)[1]))
+        return [
+            (term.ranges[:, 1:], {x: rows[rows[:, 0] == x, 1:].ravel() for x in set(rows[:, 0].tolist())})
+            for term, rows in terms
+        ]
 
     def rejected(self, in_sums: Callable[[], Ints]) -> Ints:
         if self._rejected is None:
@@ -130,9 +134,7 @@ class Shared:
             return self._holdings.uses(robot, seqs)
         used = within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
         for ranges, peers in self._of(robot).pulling:
-            if (at := within(ranges, seqs)).any() and not all(
-                self.covers(x, [*ends]).all() for x, *ends in peers
-            ):
+            if (at := within(ranges, seqs)).any() and not all(self.covers(*x).all() for x in peers.items()):
                 used[at] = self._holdings.uses(robot, seqs[at])
         return used
 
