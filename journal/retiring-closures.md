@@ -98,3 +98,11 @@ In space the growth slows to a tenth, but had not stopped. New ground there stil
 **A crowd that retired turned a new tunnel.** Its end, 300 m on, was 9.1 mm off (6.1 in a second seed), against 0.5 while the crowd was raw. Waiting longer, wider windows, a firmer shape at the peer
 and a more distant prior changed little. A raw closure's cavity is hardly felt, so one that retired got no second round. With that round it is 3.8 and 4.0 mm. Much of the rest was an ask's rounding, whose steps
 are now a quarter as large, at two bits a number. Crowds that are terms at once still have the looser rounds: they were 3 to 8 mm off there, before retiring existed too.
+
+## False closures that were flooded for good
+
+In a long shift about 0.7 closures a robot-hour were promoted for having no common tags, each with two conditionals. All 17 that I looked at were false, and 16 named a place 17 to 40 m away.
+The peer had said that it would have seen those tags. But two robots may be blind to each other's, so the map decides, and its discs were rounded up to 16 m each.
+
+Discs are now kept to a metre. Dropping the old slack altogether would reject true closures between blind kinds that a false prior has put apart. So it stays, as 24 m, until shared tags have borne out some closure of those two robots.
+That left 8 of 269 false closures promoted, 7 of them in the first two minutes. Those are asked about again like any other.

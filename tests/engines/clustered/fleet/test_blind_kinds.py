@@ -40,3 +40,11 @@ def test_a_closure_to_a_place_that_the_map_has_far_off_is_rejected_and_not_flood
     table = Table(logs).rest()
     assert rejected_closures(table) == [1190]
     assert not table.total("closures_promoted_no_common_tags")
+
+
+def test_so_is_one_to_a_place_just_out_of_sight_if_the_two_robots_have_shared_tags():
+    logs = two_kinds(2, [*OWN_KIND, (0, 1190, 2, 1190)])
+    logs[0] = [replace(m, peer_pose=600) if isinstance(m, Closure) and m.pose > 100 else m for m in logs[0]]
+    table = Table(logs).rest()
+    assert rejected_closures(table) == [1190]
+    assert not table.total("closures_promoted_no_common_tags")

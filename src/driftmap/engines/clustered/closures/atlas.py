@@ -15,11 +15,12 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 
 _SIGMAS = 5.0
-_CELL_M, _CELLS, _SIZES = 8.0, 2**14, 2**4  # The grid repeats every 131 km, which can only spare a closure.
+_CELL_M, _CELLS, _SIZES = 1.0, 2**17, 2**7  # The grid repeats every 131 km, which can only spare a closure.
+_SIZES_AN_OCTAVE = 7
 
 
 class Disc(NamedTuple):
-    """Seen from above, in cells. Its radius is 2 to the power of its size."""
+    """Seen from above, in cells. Its size is a logarithm of its radius."""
 
     x: int
     y: int
@@ -35,9 +36,11 @@ class Disc(NamedTuple):
         cell, size = divmod(number - 1, _SIZES)
         return cls(*divmod(cell, _CELLS), size)
 
-    def meets(self, other: "Disc") -> bool:
+    def gap_m(self, other: "Disc") -> float:
+        """Negative if they overlap."""
         gaps = ((a - b) % _CELLS for a, b in zip(self[:2], other[:2], strict=True))
-        return hypot(*(min(gap, _CELLS - gap) for gap in gaps)) <= (1 << self.size) + (1 << other.size)
+        radii = sum(2.0 ** (disc.size / _SIZES_AN_OCTAVE) for disc in (self, other))
+        return _CELL_M * (hypot(*(min(gap, _CELLS - gap) for gap in gaps)) - radii)
 
 
 class Atlas:
@@ -81,4 +84,4 @@ class Atlas:
         at = self._ids.searchsorted(landmarks[is_known])
         radii = self._radii[at] + np.linalg.norm(offsets[is_known], axis=1)
         x, y = (round(metres / _CELL_M) % _CELLS for metres in self._places[at[radii.argmin()], :2].tolist())
-        return Disc(x, y, min(ceil(log2(radii.min() / _CELL_M + 1)), _SIZES - 1))
+        return Disc(x, y, min(ceil(_SIZES_AN_OCTAVE * log2(radii.min() / _CELL_M + 1)), _SIZES - 1))

@@ -271,6 +271,11 @@ class Ends:
         """Whether shared tags have borne out any closure of this robot's, or on its path."""
         return any(self.rows([page])["heard"].any() for page in self.pages)
 
+    def has_heard_from(self, peer: int) -> bool:
+        """The same, of the closures between it and that robot."""
+        pages = (self.rows([page]) for page in reversed(self.pages))
+        return any(rows["heard"][rows["peer"] == peer].any() for rows in pages)
+
     def take_stale(self) -> list[int]:
         """The pages with cavities that the other ends should be told."""
         pages, self._stale = self._stale, set()
