@@ -76,7 +76,6 @@ def test_a_tight_closure_six_poses_from_the_end_of_an_old_disk_is_used():
     require_no_violation(CASES[9303494])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a protection_m of 1.8 mm is 1.1 mm under the audit's")
 def test_protection_is_stated_in_full_near_the_end_of_an_old_disk():
     require_no_violation(CASES[60311])
 
