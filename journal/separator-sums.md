@@ -26,6 +26,14 @@ Terms that earlier releases have summed name no peer, and stay as they are.
 
 **Tests.** `tests/engines/clustered/fleet/test_force_and_path.py`.
 
+## The force needs the joint that it passes through
+
+A tag was 216 mm off during a catch-up, and 13 mm for a second in schedule 70022. We had listed them apart, and blamed the second on a piece that came before its joint. In both, a closure lay a few poses from a cut.
+Its η reached the tags beyond by way of the joint, and it named only its own piece. In 70022 its letter simply overtook the joint's.
+
+Each end now names the joint instead, if a sigma of force turns that joint by 0.07 mrad, which is the promotion rule's figure (`closures/needs.py`). A joint needs the path on both sides, so one seq still does, and no
+letter is longer. A list of all the window's terms would have broken the counts of closures, which go by needs. Promoting such closures would keep those beside a sealed joint raw for good.
+
 ## Forces follow the belief
 
 The forces on a robot's own poses went by which terms it *held*. But a belief may use a relic, or let a sum give way to another life's term. In two schedules aimed at second lives (80 and 103),

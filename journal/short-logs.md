@@ -15,6 +15,7 @@ tellings to be at fault. It was in none of them. Most were a rule that a robot w
 | 9201537: 14 mm | No second life at all. A tag hung from one sighting at 79 m. Eight closures turned its pose by 0.17 mrad, and a belief had their terms for 15 s before the conditional | A closure that would swing such a tag by 2.5 mm a sigma is promoted, so it comes with its pins |
 | 60426: 11 lost | The owner kept a copy itself. Waiting for its turn took back its word that its log was short, which cancelled every keeper's turn, for ever. I first blamed the loss of sync, and that patch changed nothing | it goes by its log |
 | 60444: a closure never joined | It was agreed, and waited for the peer's path, in a term that a sum overlapped but every belief preferred | any flooded term of the peer's counts |
+| 9304177: its own prior left out | No fault of the old disk. In space, two sums shared three tags but no row over them, so the judge had them in two frames, and left out the conditional that spans both | the joint under a waiting conditional is added to its two tables |
 | 9104456: no newest pose | The log was one `start`, which has no dimension | [a limit](limits.md) |
 
 **What failed.** Handing copies on when the owner leaves the reach passed 50277 once and failed it after the next change of timing: a robot that has gone
@@ -50,14 +51,32 @@ window's end has faded, which scales the bound, so a sharp closure 60 poses from
 The bound had missed one thing, which the test of the far sighting showed at 40 mm: a closure that pulls at a rough pin does not move the pins beside it.
 It now adds what hangs from those, times the share of a sigma by which the closures bend the rough pins.
 
-An unsure pin that ties raw path does not count: with it, 50121 left out ordinary closures, which took nothing off its error of 2 mm a sigma. Nothing bounds that one.
+That first guard was too careful, and left out a closure whose real error was 0.14 mrad (9303494). It scaled the pin's whole sigma by the slowest direction's fading, gave up at a quarter
+of the promise, and also if the pin had 5% of anybody's variance. Lost path can act only through the log's last pose. So an unsure conditional now lists its correlations with that pose,
+and the belief carries that one pose's sigma to every answer (`evidence/unsure_pins.py`). A closure is used if three such sigmas keep the promise.
 
-It remains careful. It gives up at a quarter of the promise for one sigma, and for all of one robot's unsure pins together.
+| a closure of 1 mm, so many poses from the end | 0 | 6 | 25 |
+| --- | --- | --- | --- |
+| the first bound, mrad | 0.64 | 0.64 | 0.32 |
+| this one | 0.64 | 0.47 | 0.14 |
+| the real error with no guard, rms of 12 draws | 0.61 | 0.27 | 0.08 |
+
+The test of variances is gone: with shares of up to 19%, no sigma in 96 runs was under 1.046 of the batch's.
+
+An unsure pin that ties raw path costs no closure: with it, 50121 left out ordinary ones, which took nothing off its error of 1.8 mm a sigma. Leaving the raw path out would part the map from its prior.
+But the same bound was 62 mm where a prior lay 150 poses before the first tag, and robots said "settled". They now say `stalled`, and count `unsure_ties`.
+
+Not built: making the last pose a pin, which gives the same bound but adds a pin at each step while the log is posted again; and taking the log's part out of a kept term, which would tell half
+to three quarters of the move ([limits](limits.md)).
 
 **Cost** of the promotion, the handing on and the [tallies](keepers-of-ends.md) together, for 16 robots of `underfold` and 120 s, one run each: 1,047 to 1,063 B a
 robot-second, 114 raw records in both, and 33.9 to 35.3 s of CPU on busy cores.
 
-**Left.** With all of this, 2 of 300 fresh aimed schedules from 60600 still fail, as many as before: in 60725 a pose is 12.5 mm off, and 60744 loses 162 measurements.
-Each cause that we mended was one schedule in a few hundred, so 300 are too few to show a gain.
+## A telling is given up whole or not at all
+
+With all of this, 2 of 300 fresh aimed schedules from 60600 still failed, and both for one reason. The owner withdrew a flooded term if its log, or another life's sum, had that term's seqs. But later terms,
+beyond the log, rested on it. In 60744 the next one then overlapped the other telling, and 162 measurements were lost. In 60725 the owner issued the joint's step again, raw, to a pose that it could not tie: 12.5 mm.
+
+Now no term gives way to another life's sum while any is beyond both the log and the sums, and such an owner chooses among its tellings as its peers do. Keeping more relics at the peers would have mended only the first.
 
 **Tests.** `fleet/test_short_logs.py`, `fleet/test_far_sightings.py` and `test_remainder.py` under `tests/engines/clustered/`, and `tests/virtual/test_second_lives.py`.

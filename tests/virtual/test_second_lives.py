@@ -69,9 +69,6 @@ def test_an_agreed_closure_does_not_wait_for_a_peers_path_that_only_the_choice_o
     require_no_violation(CASES[60444])
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="a sharp closure near an old disk's end is listed as left out"
-)
 def test_a_tight_closure_six_poses_from_the_end_of_an_old_disk_is_used():
     require_no_violation(CASES[9303494])
 

@@ -100,6 +100,7 @@ class Statement:
     outdated_by: tuple[int, int] | None = None  # And a range of seqs that no term or sum may have any of.
     unsure: tuple[int, int] | None = None  # The poses that it places without path which its log has lost.
     fading: int = 0  # Path beyond a conditional's window moves its pin by at most 2^-fading of a sigma.
+    with_end: tuple[float, ...] = ()  # If it is unsure: its noise's correlations with the log's last pose.
 
 
 class Surroundings(Protocol):

@@ -1,12 +1,16 @@
 """A robot comes back on an old disk that is never fed again, and closures go on naming what it has left."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.path.planner import Planner
+from driftmap.model.measurements import Sighting
 from driftmap.virtual.excuses import ForgivingAuditor
 from tests.engines.clustered.drives import drive
-from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure, located
+from tests.engines.clustered.fleet.test_rough_pins import solved, two_logs
 from tests.engines.clustered.fleet.test_tilts import tilted, with_prior
 
 
@@ -80,6 +84,41 @@ def test_a_sharp_one_at_the_end_stalls_every_robot_and_is_listed_until_the_log_i
     table.give(1, [])
     table.run_for(10.0)
     table.rest().assert_exact()
+
+
+def test_a_closure_stays_out_only_where_two_worlds_need_answers_too_far_apart():
+    """The two closures are on either side of the guard."""
+
+    def after(log, sigma_m):
+        table = cut_short(Table({0: located(280, 1, scale=2, step_m=0.02), 1: log}).rest(), 1, 199)
+        return closed(table, 199, sigma=[sigma_m, sigma_m, sigma_m / 5])
+
+    logs = two_logs(0.008, located(280, 0, scale=2, step_m=0.02), most_sigmas=8)
+    assert [after(log, 0.04).status(0).left_out for log in logs] == [[], []]
+    worlds = [after(log, 0.03) for log in logs]
+    assert all(table.status(0).left_out for table in worlds)
+    held = [solved({0: log}).landmarks().means for log in logs]
+    needed = [solved(table.logs).poses(0).means[199, 2] for table in worlds]
+    assert np.abs(np.subtract(*held)).max() < 1e-4 and abs(np.subtract(*needed)) > 0.002
+
+
+def test_every_robot_says_so_if_the_map_hangs_by_raw_path_from_a_pose_near_the_logs_end(monkeypatch):
+    """The prior is 150 poses before any tag. The disk fails between that path's sum and its conditional."""
+    log = renumbered(m for m in located(600, 1) if not (isinstance(m, Sighting) and m.pose < 150))
+    with monkeypatch.context() as patch:
+        state = Planner._state
+        patch.setattr(Planner, "_state", lambda planner, *said: planner.robot or state(planner, *said))
+        table = Table({0: renumbered(located(600, 0)[1:]), 1: log})
+        table.run_for(20.0)
+        table.kill(1)
+    cut_short(table, 1, 155)
+    for status in map(table.status, table.up):
+        assert (status.state, status.engine["unsure_ties"]) == ("stalled", 1) and "robot 1" in status.reason
+    assert table.included(0)[1] == [[0, len(log) - 1]]
+    table.give(1, [])
+    table.run_for(10.0)
+    table.rest().assert_exact()
+    assert not table.total("unsure_ties")
 
 
 @pytest.mark.parametrize("end", [12, 35])

@@ -15,7 +15,7 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
 ONWARDS = 2**62  # Beyond every seq.
-_COLUMNS = 8
+_COLUMNS, _CORRELATION_STEPS = 8, 64
 _GRID, _ROW_BITS, _TARGET_STEP, _BIAS_STEP = -10, 13, -13, -4
 _JOINT_ROW_BITS = 17  # Raw path pulls by a sigma or two, which any error in the root turns into a bend.
 _SAME_SIGMAS, _SAME_SHARE = 2.0**-8, 0.01  # Of the pin's mean, and of each row of its root.
@@ -34,7 +34,7 @@ class Beyond(NamedTuple):
     """What path after a conditional's window would do to its pin."""
 
     fading: int = 0  # As in a `Statement`.
-    is_lost: bool = False  # Sums have such path, and the log doesn't.
+    with_end: tuple[float, ...] = ()  # The same. Only if sums have such path, and the log doesn't.
 
 
 @dataclass(frozen=True, eq=False)
@@ -69,10 +69,10 @@ def draft(group: Group, conditional: Conditional) -> Draft:
     target = c.target + np.ldexp(root.astype(np.float64), exponents[:, None]) @ offset
     ending = [c.outdated_by[0] - c.needs[-1], c.outdated_by[1] == ONWARDS] if c.outdated_by else []
     flaws = [] if c.bias is None else [*rounding.counted(c.bias, _BIAS_STEP), round(c.variance)]
-    ending += [2 * c.beyond.fading + c.beyond.is_lost] * any(c.beyond)
+    ending += [2 * c.beyond.fading] * bool(c.beyond.fading)
     body = bits.pack(
         [0 if c.before is None else c.pose - c.before, c.pose - basis.first, basis.last - c.pose, *ending],
-        [basis.path, basis.forces],
+        [basis.path, basis.forces, *(round(x * _CORRELATION_STEPS) for x in c.beyond.with_end)],
         rounding.gaps(c.needs),
         rounding.gaps(c.landmarks),
         shape,
@@ -96,7 +96,7 @@ def extending(pose: int, new: bytes, old: bytes) -> bytes:
 
 def basis_of(pose: int, body: bytes) -> Basis:
     (_, back, ahead, *_), checksums = (column.tolist() for column in bits.unpack(body)[:2])
-    return Basis(pose - back, pose + ahead, *checksums)
+    return Basis(pose - back, pose + ahead, *checksums[:2])
 
 
 def outdated_by(body: bytes) -> tuple[int, int] | None:
@@ -114,11 +114,12 @@ def _outdated_by(columns: list[Ints]) -> tuple[int, int] | None:
 
 def beyond(body: bytes) -> Beyond:
     """Of the newest."""
-    return _beyond(bits.unpack(body)[0])
+    return _beyond(bits.unpack(body))
 
 
-def _beyond(head: Ints) -> Beyond:
-    return Beyond() if len(head) % 2 else Beyond(int(head[-1]) // 2, bool(head[-1] % 2))
+def _beyond(columns: list[Ints]) -> Beyond:
+    head, with_end = columns[0], columns[1][2:] / _CORRELATION_STEPS
+    return Beyond(0 if len(head) % 2 else int(head[-1]) // 2, (*with_end.tolist(),))
 
 
 def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
@@ -142,9 +143,9 @@ def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Stateme
         noise = None if factor.bias is None else Calibration(np.empty(0), 1.0, columns[at + _COLUMNS - 1][-1])
         claim = Claim(name, Kind.CONDITIONAL, factor, calibration=noise)
         needed = np.column_stack([0 * needs + owner, needs])
-        window, (fading, is_lost) = (pose - back, pose + ahead), _beyond(columns[at])
-        unsure = (pose, pose) if is_lost else None
-        said.append(Statement(claim, Cover(), needed, (), window, _outdated_by(columns[at:]), unsure, fading))
+        window, rest = (pose - back, pose + ahead), _beyond(columns[at:])
+        unsure = (pose, pose) if rest.with_end else None
+        said.append(Statement(claim, Cover(), needed, (), window, _outdated_by(columns[at:]), unsure, *rest))
     return said
 
 

@@ -1,0 +1,68 @@
+"""Pins that their owner has placed from a log which ends before its shared path does.
+
+Given the tags, the lost path would move the log's last pose by less than that pose's sigma, and no record
+says which way. All else follows that pose. So the belief can work out how far every answer may be off.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from driftmap.engines.clustered.evidence.raw import Item, named_by
+from driftmap.gaussian.factor import Claim, Key
+from driftmap.model.arrays import Floats
+from driftmap.outliers.belief import Belief
+
+_PROMISED_M, _PROMISED_RAD = 0.01, 0.001
+_SIGMAS = 3  # Of the last pose's move, for which the promise has to hold.
+
+
+def too_sharp(belief: Belief, items: Sequence[Item]) -> set[Item]:
+    """The measurements between robots on such pins, if they would pass on too much of that move.
+
+    A pin that ties raw path passes it on with or without them, so it doesn't count. A robot's own
+    measurements are always in its answers.
+    """
+    if not (unsure := [x for x in items if x.unsure]):
+        return set()
+    tied = {(x.owner, pose) for x in items for pose, _ in x.ties}
+    spans = {x: x.unsure for x in unsure if x.unsure and (x.owner, x.unsure[1]) not in tied}
+    owners = _felt(belief, spans)
+    felt = [((x.owner, first), (x.owner, last)) for x, (first, last) in spans.items() if x.owner in owners]
+    return {
+        item
+        for item in (items if felt else ())
+        if len(dict(poses := named_by([item]))) > 1
+        and any(first <= pose <= last for pose in poses for first, last in felt)
+    }
+
+
+def unsurely_tied(belief: Belief, items: Sequence[Item]) -> set[int]:
+    """The robots whose raw path passes on too much. Without it the map would be worse, so it stays."""
+    unsure = [x for x in items if x.unsure]
+    tied = {(x.owner, pose) for x in items for pose, _ in x.ties} if unsure else ()
+    owners = {x.owner for x in unsure if x.unsure and (x.owner, x.unsure[1]) in tied}
+    return _felt(belief, (x for x in unsure if x.owner in owners))
+
+
+def _felt(belief: Belief, unsure: Iterable[Item]) -> set[int]:
+    """The owners for which that move may be too large in a tag, or in another robot's pose."""
+    cuts = defaultdict[int, list[list[Key]]](list)  # In raw pieces: the last pose, and what it is given.
+    hung = defaultdict[int, dict[int, dict[Claim, Floats]]](dict)  # By the last pose.
+    for item, claim in ((x, x.claims[0]) for x in unsure if x.claims[0] not in belief.waiting):
+        assert claim.factor and item.unsure
+        factor, owner = claim.factor, item.owner
+        if item.window:
+            hung[owner].setdefault(item.window[1], {})[claim] = np.reshape(
+                item.with_end, (len(factor.root), -1)
+            )
+        elif frame := belief.frame_of(factor.anchor):
+            row: list[Key] = [factor.anchor, *factor.poses, (owner, item.unsure[0] - 1), *factor.landmarks]
+            cuts[owner].append([key for key in row if belief.frame_of(key) == frame])
+    sways = {owner: belief.sway({}, owner, cuts[owner], hung[owner].values()) for owner in {*cuts, *hung}}
+    return {
+        owner
+        for owner, sway in sways.items()
+        if not (_SIGMAS * sway.sigma_m < _PROMISED_M and _SIGMAS * sway.sigma_rad < _PROMISED_RAD)
+    }
