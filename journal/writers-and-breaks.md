@@ -46,14 +46,22 @@ These were worked out, and not built, but for the last.
 - I took a log's own lives to be a life and its ancestors. A sibling that had only restarted then cast out the rival on the log's behalf.
 - 5 of 150 fresh schedules broke (`--aim new-drives`, from 70000). In 70057 and 70099 a stranger's closures to the first drive were rejected by the new one, for good.
   A rejection now names its judge too. In 70037 and 70069 the search's excuse for a wrong clock did not follow the log to its new id.
-  70022 is open: for under a second a peer's tag is 12.9 mm off, while it uses a third robot's piece whose joint has yet to come. Neither drive seems to have a part in that.
+  70022 had nothing to do with the drives: [a closure overtook a joint](separator-sums.md).
 - The search had spared running copies a short drive, an early meeting and a death. `--aim failing-drives` has those, with lost archives and power. Its seeds 100 to 149 held.
 
-## What is left
+## A drive with no break
 
-A drive on a running copy whose `t` runs on from the copy's last, within 3 s, has no break. Nor does one show that is no longer than a later break of the first drive's.
-A clock that keeps running gives neither. It shows at the next mark, and only to the robot: see [the limits](limits.md). The same holds
-if the first drive ran under an earlier release, which stated no breaks.
+A drive on a running copy whose `t` runs on from the copy's last, within 3 s, has no break. Only the robot could tell it from the first, and holders mixed the two if it died first.
+
+Now a state also marks any multiple of 1,024 that its life has just passed, a *milestone*. A life that inherits a log marks its next two for good. A neighbour that remembers the parent's milestone
+floods it, as it did the next mark, and a flooded mark now counts in every holder's verdict. So nothing is kept that grows with the shift but the neighbours' memory, which doubles.
+Keeping every milestone in every archive would need no witness, but is 1.4 MB a shift at 400 robots. What remains is [a limit](limits.md), and each holder's status counts it.
+
+## A drive whose log can't say when it began
+
+Closures follow a move only if they were made after the drive began. A robot that refused the whole drive had no such time, so it now notes that of the first post that it refused.
+One whose clock was behind the first drive's left no move at all. If its `t` is not behind too, the move now goes by `t`, back to when the first drive's last life began.
+Going by `t` always would also serve a clock that is ahead. But with right clocks it would draw along a closure of an earlier shift, whose `t` was higher.
 
 ## Cost
 

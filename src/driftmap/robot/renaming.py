@@ -109,11 +109,11 @@ def move_log(
     return Renamed(robot, first, shift, back.measured - shift)
 
 
-def _move(robot: int, log: Log, new_id: int, first: int) -> Move | None:
-    if not log.has(first):
-        return None
-    newest, t = _admitted(robot, log, first).newest_pose, log.read(first, first)[0].t
-    return Move(new_id, 0 if newest is None else newest + 1, t, log.stored_s(first))
+def _move(robot: int, log: Log, new_id: int, first: int, refused: tuple[float, float] | None) -> Move | None:
+    """`refused` are the times of that seq, if it was posted in vain."""
+    times = (log.read(first, first)[0].t, log.stored_s(first)) if log.has(first) else refused
+    newest = _admitted(robot, log, first).newest_pose
+    return Move(new_id, 0 if newest is None else newest + 1, *times) if times else None
 
 
 def _admitted(robot: int, log: Log, count: int) -> Admitted:

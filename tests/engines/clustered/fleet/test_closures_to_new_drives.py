@@ -68,5 +68,22 @@ def test_one_that_was_made_before_the_new_drive_stays_with_the_old_id(clock_s):
     assert not len(table.snapshot(1).evidence.redirected)
 
 
+@pytest.mark.parametrize("backup", ["empty", "stopped"])
+@pytest.mark.parametrize("trouble", ["refused", "clock behind"])
+def test_they_follow_a_drive_whose_log_cannot_say_when_it_began(trouble, backup):
+    swap = Swap(backup=backup, poses=400)
+    table, first = swap.table, len(swap.table.logs[1])
+    if trouble == "clock behind":
+        table.isolate(0)
+        table.jump_clock(0, -1e9)
+    swap.drive_on(100)
+    offset = 1000 * bool(swap.kept)
+    table.give(1, [closure(pose + 100, 0, pose + offset, [0, 0, 0], t=table.now_s) for pose in (20, 60)])
+    table.heal()
+    table.run_for(20.0)
+    swap.assert_new_id_keeps_both_drives()
+    assert table.snapshot(1).evidence.redirected.tolist() == [[1, first, NEW_ID], [1, first + 1, NEW_ID]]
+
+
 def test_one_to_the_first_drive_that_the_new_one_has_rejected_is_not_rejected_for_good():
     assert Trial(new_drives(70057), "clustered").run().violation is None

@@ -53,6 +53,33 @@ def test_a_drive_whose_time_runs_on_from_the_copy_is_unconfirmed_until_the_next_
     assert table.rename(0, NEW_ID).first == swap.kept
 
 
+def dead_after(kind, poses):
+    """A drive whose time runs on, among strangers."""
+    swap = Swap(kind, "running", strangers=True, poses=700 if kind == "summed" else 1200)
+    table = swap.table
+    table.heal()
+    table.partition([0, 2, 3])
+    onward(swap, poses, swap.first[swap.kept - 1].t)
+    table.run_for(30.0)
+    assert table.included(2)[0] == [[0, len(table.logs[0]) - 1]]
+    table.kill(0)
+    table.heal()
+    return swap
+
+
+@pytest.mark.parametrize(("kind", "poses"), [("summed", 280), ("summed", 500), ("raw", 700)])
+def test_holders_tell_it_from_the_first_without_the_robot_once_it_has_passed_a_milestone(kind, poses):
+    swap = dead_after(kind, poses)
+    swap.assert_first_drive_stands(1, 2, 3)
+    assert (swap.table.total("outcasts"), swap.table.total("unconfirmed")) == (3, 0)
+
+
+def test_before_that_each_says_that_it_cannot():
+    table = dead_after("summed", 20).table
+    table.run_for(20.0)
+    assert [table.status(robot).engine["unconfirmed_lives"] for robot in (1, 2, 3)] == [1, 1, 1]
+
+
 def with_pauses(log):
     """It stands for 3 s after every 5."""
     return [replace(m, t=m.t + 3 * (m.t // 5)) for m in log]

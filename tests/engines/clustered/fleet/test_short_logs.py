@@ -93,7 +93,7 @@ def test_a_closure_stays_out_only_where_two_worlds_need_answers_too_far_apart():
         table = cut_short(Table({0: located(280, 1, scale=2, step_m=0.02), 1: log}).rest(), 1, 199)
         return closed(table, 199, sigma=[sigma_m, sigma_m, sigma_m / 5])
 
-    logs = two_logs(0.008, located(280, 0, scale=2, step_m=0.02), most_sigmas=8)
+    logs = two_logs(0.008, located(280, 0, scale=2, step_m=0.02), most_sigmas=5)
     assert [after(log, 0.04).status(0).left_out for log in logs] == [[], []]
     worlds = [after(log, 0.03) for log in logs]
     assert all(table.status(0).left_out for table in worlds)

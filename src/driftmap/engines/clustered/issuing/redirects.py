@@ -6,7 +6,8 @@ its engine then reads them with the new id, and every answer's evidence lists th
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from struct import Struct
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,6 +21,28 @@ from driftmap.model.measurements import Closure, Measurement, PeerSighting
 from driftmap.model.messages import Change
 
 ToPeer = Closure | PeerSighting
+_REFUSED_NOTE, _REFUSED = b"refused drive", Struct("<qdd")
+
+
+class Refused:
+    """When a drive began of which the robot has acknowledged nothing, so that its log can't say."""
+
+    def __init__(self, notes: Mapping[bytes, bytes]) -> None:
+        self._first = self._noted = notes.get(_REFUSED_NOTE)
+
+    def add(self, m: Measurement, wall_s: float) -> None:
+        """It may be called from any thread."""
+        if not self.times_of(m.seq):
+            self._first = _REFUSED.pack(m.seq, m.t, wall_s)
+
+    def times_of(self, seq: int) -> tuple[float, float] | None:
+        """Its `t`, and when it was first posted."""
+        first, t, wall_s = _REFUSED.unpack(self._first) if self._first else (-1, 0.0, 0.0)
+        return (t, wall_s) if first == seq else None
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        before, self._noted = self._noted, self._first
+        return {_REFUSED_NOTE: self._noted} if before != self._noted else {}
 
 
 class Redirects:

@@ -2,6 +2,7 @@
 
 Such a log ends in the middle of a life, of which the fleet keeps only the first marks and the newest. A new
 drive would not show until it was as long as all that was lost. With a witness it shows within a term.
+Its next milestone shows it to every holder too, since the new life marks the same seq.
 
 A robot that has paused floods its newest mark only once it is done. Until then only its neighbours have it.
 """
@@ -11,7 +12,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
-from driftmap.engines.clustered.wire.lineage import CHAPTERS, Chapter, Testimony, name_of
+from driftmap.engines.clustered.wire.lineage import CHAPTERS, MILESTONE, Chapter, Testimony, name_of
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
 from driftmap.engines.clustered.wire.topics import LINEAGE_TOPIC, STATE_TOPIC
 from driftmap.model.messages import Change, Letter
@@ -36,7 +37,7 @@ class Witness:
         for record in change.added:
             if record.topic == LINEAGE_TOPIC and record.first % CHAPTERS <= 1:
                 self._returns.append((record.owner, Chapter.from_bytes(record.body)))
-        for record in change.removed:
+        for record in (*change.removed, *change.added):
             is_near = hops.get(record.owner, _NEAR_HOPS + 1) <= _NEAR_HOPS
             if is_near and record.topic == STATE_TOPIC and record.first != LIFE_SPAN:
                 known = self._marks[record.owner, life_of(record.first)]
@@ -50,7 +51,9 @@ class Witness:
             if first.parent is not None and first.inherited is not None:
                 known = self._marks.get((robot, first.parent), ())
                 at = bisect_right(known, first.inherited, key=lambda mark: mark >> _CHECK_BITS)
-                for seq, checksum in (divmod(mark, 2**_CHECK_BITS) for mark in known[at : at + 1]):
+                later = [divmod(mark, 2**_CHECK_BITS) for mark in known[at:]]
+                common = [mark for mark in later if not mark[0] % MILESTONE]
+                for seq, checksum in sorted({*later[:1], *common[:1]}):
                     span = ~name_of(robot, first.parent + seq)
                     yield span, Testimony(robot, first.parent, (seq, checksum)).to_bytes()
                 said = self._confided.get((robot, first.parent))
