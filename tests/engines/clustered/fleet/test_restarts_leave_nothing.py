@@ -1,7 +1,10 @@
 """What a robot holds must not follow the number of restarts in the shift."""
 
+from unittest import mock
+
 import pytest
 
+from driftmap.engines.clustered.closures.asking import Asking
 from driftmap.model.measurements import Closure
 from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Table, demo, renumbered
@@ -117,3 +120,17 @@ def test_a_term_whose_sum_an_earlier_life_never_opened_gets_another():
     assert left_over(table)[0]
     table.rest().assert_exact()
     assert left_over(table) == (0, 0, 0)
+
+
+def test_a_start_fits_nothing_for_the_closures_that_wait_for_an_absent_robot():
+    table = Table(demo(3, **SMALL, duration_s=150))
+    table.run_until(60.0)
+    table.kill(2)
+    before, waiting = table.rest().snapshot(0), table.total("closures_out_of_reach")
+    assert waiting > 10
+    with mock.patch.object(Asking, "_prepare", autospec=True, side_effect=Asking._prepare) as fits:
+        table.reboot(0)
+        table.rest().assert_same(before)
+    assert not fits.called and table.total("closures_out_of_reach") == waiting
+    table.restart(2)
+    table.rest().assert_exact()

@@ -18,6 +18,7 @@ from driftmap.engines.clustered.closures.promotion import MOST_SHARE
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _HOPELESS = 5 * MOST_SHARE  # By a guess. Promoting is right in any case, so this only saves letters.
+_EVERY = 8  # Poses.
 _REMEMBERED = 2000  # Closures. A crowd is over its share long before.
 
 
@@ -37,6 +38,12 @@ class Site:
         root = free.shape_root()
         sigmas = root - motions @ np.linalg.lstsq(motions, root)[0]
         return cls(free.poses, group.rotation(free.means), free.landmarks, sigmas)
+
+    def thinned(self, poses: Ints) -> "Site":
+        """To be kept until an answer comes, if ever. Poses other than those get a neighbour's rotation."""
+        kept = np.isin(self.poses, poses)
+        kept[::_EVERY] = kept[-1] = True
+        return Site(self.poses[kept], self.rotations[kept], self.landmarks, self.sigmas)
 
     def rotation(self, pose: int) -> Floats:
         return self.rotations[self.poses.searchsorted(pose)]
