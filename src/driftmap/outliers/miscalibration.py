@@ -87,12 +87,8 @@ class Miscalibration:
         self._upper = csr_array((entries, columns, starts), shape=(size, size))
         self._diagonal = tables.diagonal(lineariser.information)
         self._jacobian = lineariser.sparse(solution.jacobian, np.arange(size))
-        flaws, best, held = _flaws(problem), _calibrations(problem), self._diagonal[problem.first_row :]
-        is_common = flaws[:, 2].sum() > _COMMON * held.sum()
-        is_common |= sum(each.is_sure for each in best.values()) > _COMMON * len(best)
+        flaws, errors, is_common = _admitted(problem, held := self._diagonal[problem.first_row :])
         self._margin = _UNSURE if is_common else 1.0
-        flaws[:, 0] *= is_common | (flaws[:, 2] > 0)
-        errors = {robot: each.errors for robot, each in best.items() if is_common or each.is_sure}
         stated = _stated(problem, solution.point.d, errors)
         row_bias, row_excess, _ = (np.bincount(lineariser.row_of + 1, x, len(held) + 1)[1:] for x in flaws.T)
         self._excess = np.append(stated.excess, row_excess.clip(0) / np.where(held > 0, held, np.inf))
@@ -182,6 +178,23 @@ def _posterior(information: Floats, scores: Floats, kinds: Ints, is_shown: bool)
         if not costs[best := np.round(costs, 2).argmin()] < costs[0]:  # Without tags, two kinds tie.
             return means[0], sigmas[0, :, None] * np.linalg.inv(np.linalg.cholesky(scaled[0])).T
         spreads = cases[best]
+
+
+def common_correction(problem: Problem) -> Correction | None:
+    """That of the errors which owners state, if they are common. It takes no solve."""
+    flaws, errors, is_common = _admitted(problem, tables.diagonal(problem.tables.upper))
+    if not is_common:
+        return None
+    return Correction(_stated(problem, np.zeros(problem.first_row), errors).known, 0.0, flaws[:, 0])
+
+
+def _admitted(problem: Problem, held: Floats) -> tuple[Floats, dict[int, Floats], bool]:
+    """The flaws and the robots' errors that count, and whether they are common in tables that hold so much."""
+    flaws, best = _flaws(problem), _calibrations(problem)
+    is_common = flaws[:, 2].sum() > _COMMON * held.sum()
+    is_common |= sum(each.is_sure for each in best.values()) > _COMMON * len(best)
+    flaws[:, 0] *= is_common | (flaws[:, 2] > 0)
+    return flaws, {robot: x.errors for robot, x in best.items() if is_common or x.is_sure}, is_common
 
 
 def _flaws(problem: Problem) -> Floats:
