@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.sparse import csr_array
 
-from driftmap.gaussian import coordinates, tables
+from driftmap.gaussian import coordinates, motion, tables
 from driftmap.gaussian.blocks import Vector, applied, crossing, load, transposed
 from driftmap.gaussian.cholesky import Sparse
 from driftmap.gaussian.kernel import inlined, kernel
@@ -84,7 +84,7 @@ class Lineariser:
         problem, dim, first = self.problem, self.problem.group.dim, self.problem.first_row
         d, jacobian = np.empty(len(self.used)), np.zeros((len(self.used), dim + 1, 3))
         rotations = np.zeros((problem.pose_count, 9))
-        rotations.reshape(-1, 3, 3)[:, :dim, :dim] = problem.group.rotation(values[: problem.pose_count])
+        rotations.reshape(-1, 3, 3)[:, :dim, :dim] = motion.rotations_of(values[: problem.pose_count])
         coordinates.fill(self.rows, values, dim, d[first:], jacobian[first:])
         _view(self._views, values, rotations, d, jacobian)
         self._poses_and_polars(values, d, jacobian)
@@ -127,7 +127,7 @@ class Lineariser:
             anchors, nodes = values.take(problem.anchor[problem.end_claim[ends]], 0), problem.end_node[ends]
             believed, stated = values.take(nodes, 0), problem.end_value.take(ends, 0)
             if ends is problem.pose_ends:
-                own, for_anchor, for_end = group.pose_residual(anchors, believed, stated)
+                own, for_anchor, for_end = motion.residuals(anchors, believed, stated)
             else:
                 own, for_anchor, for_end = group.polar_residual(
                     anchors, believed[:, : group.dim], stated[:, : group.dim]

@@ -15,7 +15,7 @@ from collections import deque
 import numpy as np
 from scipy.linalg import qr
 
-from driftmap.gaussian import cholesky
+from driftmap.gaussian import cholesky, motion
 from driftmap.gaussian.assembly import Plan, analyse, assemble
 from driftmap.gaussian.covariance import Covariance
 from driftmap.gaussian.kernel import kernel
@@ -120,7 +120,8 @@ class _Search:
 
     def moved(self, point: Linearisation, step: Floats) -> Linearisation:
         group, values, count = self.problem.group, point.values.copy(), self.problem.pose_count
-        values[self.poses] = group.retract(values[self.poses], step[self.poses])
+        poses = values[self.poses]
+        values[self.poses] = motion.moved(poses, motion.rotations_of(poses), step[self.poses], 1.0)
         values[count:, : group.dim] += step[count:, : group.dim]
         self.steps_left -= 1
         return self.lineariser.at(values, self.higher_orders)

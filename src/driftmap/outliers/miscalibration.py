@@ -189,7 +189,7 @@ def common_correction(problem: Problem) -> Correction | None:
 
 
 def _admitted(problem: Problem, held: Floats) -> tuple[Floats, dict[int, Floats], bool]:
-    """The flaws and the robots' errors that count, and whether they are common in tables that hold so much."""
+    """The flaws and the robots' errors that count, and whether they are common. `held` is by row."""
     flaws, best = _flaws(problem), _calibrations(problem)
     is_common = flaws[:, 2].sum() > _COMMON * held.sum()
     is_common |= sum(each.is_sure for each in best.values()) > _COMMON * len(best)

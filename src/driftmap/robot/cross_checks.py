@@ -11,9 +11,9 @@ from functools import cache
 import numpy as np
 
 from driftmap.engines.clustered.chain.chain import Chain
-from driftmap.engines.clustered.chain.motion import reckon
 from driftmap.engines.clustered.path.screening.slips import odd_steps
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.motion import reckon
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Estimates

@@ -10,6 +10,8 @@ from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.wire.topics import subject_of
 from driftmap.formats import open_source
 from driftmap.model.measurements import Odometry, Sighting
+from driftmap.outliers import debiasing
+from driftmap.outliers.inliers import REJECTED
 from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.questions import ask_all
 from tests.audit.test_drift import widened
@@ -119,3 +121,13 @@ def test_the_streamed_audit_allows_what_the_plain_one_does():
     plain, streamed = findings_of(fleet), findings_of(fleet, Limits(plain_measurements=0))
     assert max(each.median_ratio for each in plain) > 1.5
     assert excess(streamed) == pytest.approx(excess(plain), rel=0.05) and excess(plain) < 1.3
+
+
+def test_errors_that_owners_state_are_taken_out_before_anything_is_judged(monkeypatch):
+    source = open_source("demo", robots=3, seed=5, overrides=SHARED | {"duration_s": 90})
+    table = Table({x: list(source.measurements(x)) for x in range(3)}).rest()
+    found, select = [], debiasing.select
+    monkeypatch.setattr(debiasing, "select", lambda problem: found.append(select(problem)) or found[-1])
+    table.restart(0)
+    table.rest()
+    assert found and not any(REJECTED in each.inliers.standing.values() for each in found)

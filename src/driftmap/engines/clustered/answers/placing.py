@@ -14,9 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from driftmap.engines.clustered.answers import carrying
-from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.path.segments import Segment, head_type, row_type
+from driftmap.gaussian import motion
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints

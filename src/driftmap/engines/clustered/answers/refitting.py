@@ -6,10 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.answers.placing import origins_of
-from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.chain import NO_TILTS, Chain
 from driftmap.engines.clustered.chain.window import Window, grown
 from driftmap.engines.clustered.path.segments import Linear, Segments
+from driftmap.gaussian import motion
 from driftmap.gaussian.factor import MINE, PoseKey
 from driftmap.gaussian.message import with_up
 from driftmap.model.arrays import Floats, Ints

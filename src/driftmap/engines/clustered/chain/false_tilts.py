@@ -9,8 +9,8 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.special import betaincinv
 
-from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.gaussian import motion
 from driftmap.gaussian.gate import gate
 from driftmap.geometry.group import times
 from driftmap.geometry.vertical import level_axes, tilt_residual, up_of

@@ -11,9 +11,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.chain import kernels, motion, plumb, spots
+from driftmap.engines.clustered.chain import kernels, plumb, spots
 from driftmap.engines.clustered.chain.chain import Chain, Tilts
 from driftmap.engines.clustered.chain.steering import steered
+from driftmap.gaussian import motion
 from driftmap.gaussian.message import Gaussian, with_up
 from driftmap.model.arrays import Floats, Ints
 

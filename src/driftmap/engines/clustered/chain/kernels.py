@@ -9,8 +9,8 @@ is several times quicker.
 import numpy as np
 
 from driftmap.engines.clustered.chain.loops import add_scaled, clear, dot
-from driftmap.engines.clustered.chain.motion import moved
 from driftmap.gaussian.kernel import helper, inlined, kernel
+from driftmap.gaussian.motion import moved
 from driftmap.geometry.group import TINY
 from driftmap.model.arrays import Bools, Floats, Ints
 

@@ -6,8 +6,8 @@ its length, so the first one has a third row that holds the length at 1.
 
 import numpy as np
 
-from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.gaussian import motion
 from driftmap.geometry.group import times
 from driftmap.geometry.vertical import tilt_residual, up_of
 from driftmap.model.arrays import Floats, Ints

@@ -6,8 +6,8 @@ somewhere on a ray or an arc, so it takes a track of them to place it, and a fit
 
 import numpy as np
 
-from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.gaussian import motion
 from driftmap.model.arrays import Bools, Floats
 
 _MOST_SHARP_RANGE = 1 / 30  # A sharp range's sigma, over the range.

@@ -6,8 +6,8 @@ corrected by the landmarks that are seen from both its ends.
 
 import numpy as np
 
-from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.gaussian import motion
 from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Floats
 

@@ -1,4 +1,4 @@
-"""The operations on poses that every step of a fit repeats, as kernels.
+"""The operations on poses that every step of a fit or a solve repeats, as kernels.
 
 They give what `Group.rotation`, `retract` and `pose_residual` give. A vector is a tuple of three, and a
 quaternion a vector and a scalar.
@@ -75,6 +75,25 @@ def moved(poses: Floats, rotations: Floats, moves: Floats, share: float) -> Floa
         else:
             _retract(out[n], by)
     return out
+
+
+@kernel
+def residuals(a: Floats, b: Floats, stated: Floats) -> tuple[Floats, Floats, Floats]:
+    """Of each pair of poses, and their Jacobians for a and for b."""
+    count, dof = len(a), min(a.shape[1], 6)
+    own, for_a, for_b = np.empty((count, dof)), np.empty((count, dof * dof)), np.empty((count, dof * dof))
+    _residuals(a, b, stated, own, for_a, for_b)
+    return own, for_a.reshape(count, dof, dof), for_b.reshape(count, dof, dof)
+
+
+@helper
+def _residuals(a: Floats, b: Floats, stated: Floats, own: Floats, for_a: Floats, for_b: Floats) -> None:
+    for n in range(len(a)):
+        room = own[n], for_a[n], for_b[n]
+        if a.shape[1] == 3:
+            _residual_flat(a[n], np.cos(a[n, 2]), np.sin(a[n, 2]), b[n], stated[n], room)
+        else:
+            _residual(a[n], b[n], stated[n], room)
 
 
 @kernel
