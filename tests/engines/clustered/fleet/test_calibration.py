@@ -124,10 +124,11 @@ def test_the_streamed_audit_allows_what_the_plain_one_does():
 
 
 def test_errors_that_owners_state_are_taken_out_before_anything_is_judged(monkeypatch):
-    source = open_source("demo", robots=3, seed=5, overrides=SHARED | {"duration_s": 90})
+    source = open_source("demo", robots=3, seed=5, overrides={"noise.odometry_scale": 1.04, "duration_s": 60})
     table = Table({x: list(source.measurements(x)) for x in range(3)}).rest()
     found, select = [], debiasing.select
     monkeypatch.setattr(debiasing, "select", lambda problem: found.append(select(problem)) or found[-1])
+    table.kill(0)
     table.restart(0)
     table.rest()
     assert found and not any(REJECTED in each.inliers.standing.values() for each in found)
