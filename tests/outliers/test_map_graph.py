@@ -80,12 +80,13 @@ def test_a_path_of_one_pose_is_the_origin_of_its_own_frame():
 
 def test_warming_up_leaves_no_kernel_to_compile():
     script = """
-        import sys, driftmap.outliers
-        driftmap.outliers.warm_up()
+        import sys, driftmap.engines.registry
+        driftmap.engines.registry.warm_up("clustered")
         packages = "driftmap.gaussian", "driftmap.outliers"
         ours = [module for name, module in sys.modules.items() if name.startswith(packages)]
         kernels = {each for module in ours for each in vars(module).values() if hasattr(each, "signatures")}
         assert len(kernels) > 20
-        print([k.__name__ for k in kernels if not k.signatures and "forceinline" not in k.targetoptions])
+        called = (k for k in kernels if "no_cpython_wrapper" not in k.targetoptions)
+        print([k.__name__ for k in called if not k.signatures])
     """
     assert subprocess.check_output([sys.executable, "-c", dedent(script)], text=True).strip() == "[]"
