@@ -11,6 +11,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.chi_squared import SAMPLES, Tester, Tests, while_out
 from driftmap.outliers.structure import forest, joining
 from driftmap.outliers.structure.backbone import Backbone
+from driftmap.outliers.structure.conditionals import righted
 from driftmap.outliers.structure.placement import rebased
 from driftmap.outliers.structure.tracks import ASSOCIATION_SIGMA_M
 
@@ -37,10 +38,14 @@ class State:
 
     @cached_property
     def solution(self) -> Solution:
+        found = self._solved_from(self.start)
+        return found if (values := righted(found)) is None else self._solved_from(values)
+
+    def _solved_from(self, start: Floats) -> Solution:
         problem, untested = self.backbone.problem, self.backbone.untested
         inside = np.append(untested, np.zeros(len(problem.claims) - len(untested), dtype=bool))
         inside[self.candidates.claim[self.on]] = True
-        start = rebased(problem.group, self.start, len(problem.keys.poses), problem.pose_count, self.frames)
+        start = rebased(problem.group, start, len(problem.keys.poses), problem.pose_count, self.frames)
         if self.fine:
             return solve(problem, start, inside, self.frames, max_steps=FINAL_STEPS)
         return solve(problem, start, inside, self.frames, ROUGH_M, ROUGH_STEPS)

@@ -9,7 +9,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.ragged import runs, starts_of
+from driftmap.gaussian.solution import Solution
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.structure.ends import ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD, Ends
@@ -83,6 +85,30 @@ def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools, lent: Mapp
     sigmas = np.full(len(a), ASSUMED_SIGMA_M), np.full(len(a), ASSUMED_SIGMA_RAD)
     links = Links(a, b, np.concatenate([poses, ends.value[pins]]), *sigmas)
     return Hung(ready, links, own, meant[own], np.isin(own, list(lent)))
+
+
+def righted(solution: Solution) -> Floats | None:
+    """Its values with every pin turned back that faces away from its landmarks, if there is one.
+
+    A conditional has few rows, so it is also met half a turn away. A false claim can swing its pin that far.
+    """
+    problem, dim, values = solution.problem, solution.problem.group.dim, solution.values
+    ends = problem.point_ends[problem.of_kind(Kind.CONDITIONAL)[problem.end_claim[problem.point_ends]]]
+    ends = ends[solution.lineariser.used[problem.end_coordinate[ends]]]
+    gaps_m = np.abs(solution.point.d[problem.end_coordinate[ends, None] + np.arange(dim)]).max(axis=1)
+    if not len(astray := problem.end_claim[ends[gaps_m > ASTRAY_M]]):
+        return None
+    ends = ends[np.isin(problem.end_claim[ends], astray)]
+    claims, believed = problem.end_claim[ends], values[problem.end_node[ends], :dim]
+    first, poses = fitted_in_groups(problem.group, claims, believed, stated := problem.end_value[ends, :dim])
+    counts = np.diff(first, append=len(ends))
+    left_m = np.linalg.norm(problem.group.from_local(poses.repeat(counts, 0), stated) - believed, axis=1)
+    pins = problem.anchor[claims[first]]
+    turns = np.linalg.norm(problem.group.difference(values[pins], poses)[:, dim:], axis=1)
+    is_turned = (counts >= dim) & (turns > np.pi / 2) & (np.maximum.reduceat(left_m, first) < ASTRAY_M)
+    values = values.copy()
+    values[pins[is_turned]] = poses[is_turned]
+    return values if is_turned.any() else None
 
 
 def _gaps_m(ends: Ends, mine: Ints, theirs: Ints, pair: Ints) -> Floats:
