@@ -19,7 +19,10 @@ compare with the published optimum, and nothing in the file proves them wrong. S
 
 **A lone wrong id** has no track within five poses. The reader also reckons to the landmark's last and next sighting, however far. With the stated drift, Victoria Park had a dozen or more beyond 20 sigma,
 up to 50, since its odometry is biased. Allowing every step three sigmas, all alike, its worst is 11. DLR has one at 25: it is 2.4 m from its tag's other two, and 26 sigma off in the published optimum.
-That is worse than our own test's, so no rule could doubt the one and spare the other. Such a sighting keeps its trust, and gets a note with its line and `sightings=judged`.
+That is worse than our own test's, so no rule could doubt the one and spare the other. Such a sighting kept its trust, and got a note with its line and `sightings=judged`.
+
+That was wrong: the rest of the file tells them apart. Trust is there for real sensors' tails, and those show in tracks too, where no id is in question. A lone sighting now loses its trust from six sigma, unless as many tracked ones
+are that far off. DLR has 5 such tails for 2 lone ones, and Victoria Park 3 for 1, so both keep every sighting's trust, by a thin margin. A file with no such tail also leaves to the robots what only another session can check.
 
 ## The only edge between two sessions
 
