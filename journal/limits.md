@@ -21,6 +21,9 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a run of closures that alone places a path, against one survey on that path | either the run is 30 m off, or the robot is 30 m further on and the survey is off. The claims are the same, with one mistake in each. The means follow the run, which alone makes a frame, and the conflict is listed and covered (`tests/outliers/test_short_runs.py`) |
 | a false survey of a tag that nobody has sighted, or a false prior that nothing checks | hang the tag where the survey says, or move the robot and all that it alone saw. Every log is the same to the byte, and there the anchor is true and wide error bars are inflated. The answer says so: [`protection_m`](protection-levels.md) is null |
 | two false surveys that agree, against one true prior | move the path and its tags to the surveys. The data are the same, the surveys are true and the prior is false, which is one mistake for two. `protection_m` is null for every place |
+| a prior or step whose one witness is a tag, or a lone sighting over 10 m from its tag | move the robot, and all that it alone saw, until that witness fits. The claims are the same, and the prior is false where before the tag had moved or the id was junk. Those happen daily, and a cover for each would blur a sound map by up to the mine's length. The tag is `disputed` or the sighting rejected, and `protection_m` is null (`tests/outliers/test_silent_losses.py`) |
+| two false surveys, of which nothing else checks one | without the witness that they drive out, the data are those of a mine in which that one is true, and which has no more mistakes. Every tag is within its `protection_m` (the same file) |
+| a lone wrong id in a file whose tracks have tails as long | it is, to the byte, the file in which that sighting is one more of those, and whose user wants its optimum. A note names the line and `sightings=judged` (`tests/formats/test_lone_wrong_ids.py`) |
 | ranges alone from a straight or level path | the mirror image of the mine gives the same ranges. [The better fit is given](mirror-images.md), and error bars cover both |
 | a lift with nothing known beyond it | the data are those of a robot that parked out of sight of any tag, in a mine of one level ([false odometry](false-odometry.md)) |
 | a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk | a term or a long piece has a few numbers for each tag, and its lost measurements hundreds. `test_two_worlds_leave_survivors_the_same_map_...` builds two logs, with sensors three times as rough as usual, whose noise differs from one draw's by under two sigmas in all. They put every tag within 0.1 mm, and need the peer's pose over 2 mrad apart. [Where no answer would feel that](short-logs.md), nothing is lost. The status lists the rest as `left_out` |
@@ -43,4 +46,4 @@ known issues, or one of these. The test for being here is that two worlds give a
 
 | case | the argument |
 | --- | --- |
-| wheels that spin unseen, against one prior or survey, or up to four closures from one spot | the data are those of sound wheels and that one false measurement, which is far more common. A stand is covered even then |
+| wheels that spin unseen, against up to four closures from one spot | the data are those of sound wheels and one false run, which is far more common. A stand is covered even then, and so is [any slip against a prior or survey](ties-that-no-contest-saw.md) |

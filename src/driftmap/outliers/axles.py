@@ -17,6 +17,7 @@ from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.resection import as_seen
+from driftmap.outliers.hypotheses.conflicts import Conflict
 from driftmap.outliers.inliers import IN, REJECTED
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
@@ -172,4 +173,7 @@ def with_hinges_moved(selection: Selection, axles: list[Axle]) -> Selection:
         points = group.to_local(values[node], values[copies[own], : group.dim])
         values[keys.copies[own], : group.dim] = centre + points
     standing = inliers.standing | {prior: IN for axle in axles for prior in axle.priors.values()}
-    return replace(selection, inliers=replace(inliers, values=values, standing=standing))
+    real = {seen: x for axle in axles for seen, x in (axle.surveys | axle.priors).items()}
+    sides = ((each.kept, each.rejected) for each in selection.conflicts)
+    conflicts = [Conflict(*(tuple(real.get(x, x) for x in side) for side in both)) for both in sides]
+    return replace(selection, inliers=replace(inliers, values=values, standing=standing), conflicts=conflicts)

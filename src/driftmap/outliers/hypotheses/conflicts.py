@@ -123,20 +123,19 @@ def yielding(state: State, kept: Ints, rivals: Ints) -> Strained:
     return Strained(claims[kept], np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0][None])
 
 
-def swinging(solution: Solution, anchors: Ints, surveys: Ints) -> Strained:
-    """Each anchor, giving way where it is least checked, until its part could reach those surveys.
+def swinging(solution: Solution, anchor: int, span_m: float) -> Strained:
+    """That anchor, giving way by so much or by a full swing, on each axis that it holds nearly alone.
 
-    They are in a local frame, so they don't say how far that is. It is at most the span of the two.
+    Its rivals are in a local frame, so they don't say which way its part would go.
     """
-    problem, dim = solution.problem, solution.problem.group.dim
-    points = problem.end_value[problem.end_start[np.append(anchors, surveys)], :dim]
-    span_m, gives = np.linalg.norm(np.ptp(points, axis=0)), np.zeros((len(anchors), problem.group.dof))
-    for give, anchor in zip(gives, anchors[:, None], strict=True):
-        response = solution.sigma.times((held := solution.whitened(anchor)[0]).T.toarray(order="C"))
-        axis = np.linalg.eigh(held @ response)[1][:, -1]
-        moves = (response @ axis).reshape(len(solution.values), -1)[:, :dim]
-        give[: len(axis)] = axis * span_m / np.linalg.norm(moves[problem.end_node[problem.end_start[anchor]]])
-    return Strained(anchors, gives)
+    problem, held = solution.problem, solution.whitened(np.array([anchor]))[0]
+    response, dim = solution.sigma.times(held.T.toarray(order="C")), problem.group.dim
+    shares, axes = np.linalg.eigh(held @ response)
+    axes = axes[:, shares >= min(shares[-1], _ALONE)]
+    own = response.reshape(len(solution.values), -1, len(axes))[problem.end_node[problem.end_start[anchor]]]
+    moves_m, turns_rad = (np.linalg.norm(x, axis=0) for x in np.split(own @ axes, [dim]))
+    sizes = np.maximum(moves_m / span_m, turns_rad / _FULL_SWING_RAD)
+    return Strained(np.full(len(sizes), anchor), (axes / sizes).T)
 
 
 def _swings(solution: Solution, held: csc_array, response: Floats, rivals: Ints) -> Iterator[Floats]:

@@ -4,6 +4,7 @@ import numpy as np
 
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import batches, ints
 from driftmap.model.arrays import Ints
 from driftmap.outliers.gating.chi_squared import MOST_CHI2
@@ -144,6 +145,8 @@ def unchecked_ends(growth: Growth) -> Ints:
     node, claim, dim = given.end_node[ends], given.end_claim[ends], given.group.dim
     shared = given.is_table[claim] & (np.bincount(node)[node] > 1)
     found = shared & (np.bincount(claim, shared)[claim] == dim)
+    for at in np.unique(claim[found]).tolist():
+        found[claim == at] &= not _is_jointed(given, node[claim == at], node[(claim == at) & ~shared])
     is_piece, steps = given.of_kind(Kind.PIECE), given.pose_ends
     steps = steps[is_piece[given.end_claim[steps]]]
     run = forest.joined(
@@ -159,3 +162,10 @@ def unchecked_ends(growth: Growth) -> Ints:
         ):
             found |= is_after & np.isin(node, across) & ~growth.backbone.ends.trusted[claim]
     return ends[found]
+
+
+def _is_jointed(given: Problem, landmarks: Ints, unshared: Ints) -> bool:
+    """Whether a joint ties those of a sum's landmarks that nothing else holds to some that it lacks."""
+    ends = np.flatnonzero(given.of_kind(Kind.AMENDMENT)[given.end_claim])
+    claim, node = given.end_claim[ends], given.end_node[ends]
+    return bool(np.isin(claim[np.isin(node, unshared)], claim[~np.isin(node, landmarks)]).any())

@@ -191,6 +191,8 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         worst, without, rest, scale = min(fits, key=itemgetter(2))
         tag, moved, tag_scale = min([_by_tag(fit), *_by_jumps(chain)], key=itemgetter(0))
         step, steps, step_scale = _by_step(fit, open_steps, moved)
+        if step < tag + _margin(chain):
+            tag, moved, tag_scale = min((tag, moved, tag_scale), _by_gap(chain, steps), key=itemgetter(0))
         least = min(rest, step, tag)
         stretch, places = _by_stretch(chain, open_steps, misfit, least) if least < rest else (np.inf, NONE)
         if not is_rescaled and (rescaled := _rescaled(chain, misfit, min(least, stretch))):
@@ -198,8 +200,6 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
             continue
         if len(places):
             return Findings(false, places, is_sure=True)
-        if step < tag + _margin(chain):
-            tag, moved, tag_scale = min((tag, moved, tag_scale), _by_gap(chain, steps), key=itemgetter(0))
         most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
         if not misfit - min(rest, step, tag) > most:
             if not misfit - rest > gate(chain.group.dim, _LONE_ALARM) * scale:
