@@ -29,6 +29,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk | a term or a long piece has a few numbers for each tag, and its lost measurements hundreds. `test_two_worlds_leave_survivors_the_same_map_...` builds two logs, with sensors three times as rough as usual, whose noise differs from one draw's by under two sigmas in all. They put every tag within 0.1 mm, and need the peer's pose over 2 mrad apart. [Where no answer would feel that](short-logs.md), nothing is lost. The status lists the rest as `left_out` |
 | so does a milder one, just beyond the guard of an old disk; and raw path that is tied there may carry the error | `test_a_closure_stays_out_only_where_two_worlds_...` builds such logs for a closure of 30 mm, where one of 40 mm is used. They need the peer over 2 mrad apart. Each is under five sigmas from one draw in all, over hundreds of numbers. A robot that took its log's part out of a kept term would know half to three quarters of the move, and could be bolder by that much, but never sure. For a tie, the status has `unsure_ties` |
 | a robot that has lost its notes lacks a closure's force while the peer and the keeper are away | change the peer's noise near the closure so that its pose moves and all that it has shared stays, as above. The robot says `stalled`, and [counts them](keepers-of-ends.md) |
+| a robot that lost its notes *before* its upgrade can't know of an absent peer's closure in an old sum | such a sum names no peer. Let the closure name this robot, or a third one with the same path: every sum and this robot's log are the same. The force comes back when the peer does |
 | a robot that holds nothing but a `start` gives no pose | that measurement is the same in the plane and in space, where a pose has three numbers or seven. The status has no `dimension` |
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |

@@ -73,6 +73,7 @@ class Subject(IntEnum):
     VOID = 6  # Twice a sum's name, plus a side: no belief can use it, so its owners are to issue it again.
     RECEIPT = 7  # A checksum: a term that a sum has taken, so that every belief can take it out again.
     INHERITED = 8  # As an earlier release counted: a piece or a pull of its own kind.
+    UNCOUNTED = 9  # Nothing: how many closures of an earlier release pull at the owner's path.
     LINEAGE = 10  # A life and a count: which log it has.
 
 

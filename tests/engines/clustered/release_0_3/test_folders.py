@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from driftmap.engines.clustered.closures.forces import standing
 from driftmap.model.ranges import size_of, without
 from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, moments
 from tests.engines.clustered.release_0_2.test_upgrade import ROBOTS, Upgrade
@@ -57,3 +58,24 @@ def test_a_contact_with_upgraded_peers_may_end_at_any_point(upgrade, request):
     within_m = 0.01 if request.node.callspec.params["upgrade"] == 2 else 0.04
     assert_each_is_right(snapshots[::4], upgrade.logs, within_m)
     assert_each_is_right(snapshots[-1:], upgrade.logs)
+
+
+@pytest.mark.parametrize("upgrade", [2], indirect=True)
+def test_a_robot_that_then_loses_its_notes_knows_that_it_lacks_old_closures_forces(upgrade):
+    fleet = upgrade.start(ROBOTS)
+    fleet.run_for(3.0)
+    upgrade.assert_whole(fleet)
+    for robot in ROBOTS:
+        mapper = fleet.engine(robot)._mapper
+        ends = mapper._closures._ends
+        terms = standing(robot, ends.rows(ends.pages), mapper._shared)[1].sum()
+        fleet.isolate(robot)
+        fleet.kill(robot)
+        disk = upgrade.disks[robot]
+        disk.write_notes(dict.fromkeys(disk.notes()))
+        fleet.restart(robot)
+        fleet.run_for(20.0)
+        assert fleet.status(robot).engine["closures_without_force"] == terms
+        fleet.heal()
+        fleet.run_for(5.0)
+        upgrade.assert_whole(fleet)

@@ -24,3 +24,4 @@ INHERITED_TOPICS = topic_of(Subject.INHERITED, 2), topic_of(Subject.INHERITED, 3
 RELIC_TOPICS = topic_of(Subject.RELIC, 2), topic_of(Subject.RELIC, 3)
 VOID_TOPICS = topic_of(Subject.VOID, 2), topic_of(Subject.VOID, 3)
 RECEIPT_TOPICS = topic_of(Subject.RECEIPT, 2), topic_of(Subject.RECEIPT, 3)
+UNCOUNTED_TOPICS = topic_of(Subject.UNCOUNTED, 2), topic_of(Subject.UNCOUNTED, 3)
