@@ -1,0 +1,66 @@
+# A restart leaves no sum and no term behind
+
+**The problem.** A rehearsal of `by-the-hour` grew its raw records 5.5 times. So the case was run small, in virtual time, and each live record was counted by why it was still there.
+
+| 6 robots, 3,200 s, 32 restarts, a death at 900 s; seed 1 | 400 s | 800 s | 1,200 s | 1,600 s |
+| --- | --- | --- | --- | --- |
+| priors, surveys and their pins | 15 | 15 | 15 | 15 |
+| pieces whose term is flooded | 1 | 2 | 5 | 8 |
+| flooded joints and closures | 4 | 38 | 50 | 78 |
+| closures with no common tags, and their pins | 0 | 0 | 9 | 21 |
+| **all raw records; sums** | 20; 15 | 55; 28 | 79; 35 | 122; 53 |
+| the same with this entry's changes | 15; 8 | 15; 3 | 24; 4 | 36; 2 |
+
+Nearly all of it was terms, and it spread. A term is bound for one sum for good. If that sum's custodian restarts, the term is flooded until a later life has copied the sum. Meanwhile no sum can take
+the joints beside it, or any closure on its path. Each such piece had cost ten records by 1,600 s, and the sums that were opened instead had a separator sum for each pair.
+
+| what had no way on | why | now |
+| --- | --- | --- |
+| an earlier life's sum | a life copied it only after meeting every robot, which after a death is never | once most of the fleet has vouched for the disk |
+| the same, for minutes | one sum was joined a minute, smallest first, so a place waited behind all its separators | only open places take turns |
+| a term for a sum that an earlier life was to open | nobody else may open it: 16 of the 79 | it gets another sum |
+| what a life sealed because it started out of range | a small backlog stayed flooded, with a raw step after it | the doubt ends when the disk is vouched for |
+| a sealed sum | it was never joined, so each retired piece left a sum and its separators | see below |
+| a sum with only a rejected closure, or only joints | hosts were found by shared landmarks, and it has none | any place, or one that it needs |
+
+They were built and measured together. Each but the second and the last has a test of its own.
+
+## Who vouches for a disk
+
+A start already trusted its disk if most robots were in reach and none knew better. The same now holds over all that a life has met so far. It asks only after it has issued its backlog, so that is sealed as before.
+
+| option | why not |
+| --- | --- |
+| most of the robots that the disk knew | A backup from before any meeting knows only itself, and is its own majority |
+| the old test of forgetting, which compares earlier lives' marks with the newest term | An old disk that has driven on alone has overtaken those marks. They are now compared with what the notes recalled at the start |
+| more than half of its peers, as at a start | Two of three robots are then no majority |
+| keep the kind of doubt in a note | Not built. A life that ends before it is vouched for leaves its backlog sealed for good |
+
+If the majority is wrong, a copy overlaps a longer version of its sum. [Receipts](receipts.md) then part the two, and a test shows that nothing is lost, with two of four robots dead.
+
+## When a seal can go
+
+Retired path is sealed for robots that hold its raw records, and might get the sum before its conditionals. So the owner waits until each robot has been in reach for 30 s after the sum was made.
+It doesn't wait for one that has been neither in reach nor heard of since before that path was driven. A courier that took the records to such a robot would also have brought back its word.
+My first version noted silence once a round. A robot that died 20 s before a restart then held that restart's seal for good.
+
+A parked robot says nothing, so a courier may give it the records unnoticed. If a later contact then ends between the sum and its conditionals, it does without those closures until the rest comes. That is reasoned, and was not seen.
+
+## Wrong guesses
+
+- I expected a dead robot's raw path to lead. It had none: on known ground, one piece went raw in about ten robot-hours, and retired 15 s later.
+- I expected misread tags to leave records. Of some thousands, three did, each while its id was surveyed but in no sum yet.
+- My first runs were flat, because a scripted restart does nothing to a running robot in virtual time.
+
+## What a death still leaves
+
+The terms that were on their way to the dead robot's sums stay flooded, with their joints and the closures on them. Nobody can tell a death from a partition in which the custodian has added them.
+Sending them elsewhere after some silence would make a plain partition overlap two sums, and one would be out of every belief until the receipts came.
+
+Its own raw path and promoted closures stay too. A holder could make their terms, but only the owner can withdraw a record or state a pin's conditional, and real path has about four closures a piece.
+Both are bounded by what was under way at the death.
+
+Closures to its path come all shift, and wait: about 100 a robot in `by-the-hour`, by estimate. Each kept a rotation for every pose of its window, and each start fitted that window again.
+Now one pose in eight is kept, and a start fits nothing until the peer is in reach.
+
+**Tests.** `tests/engines/clustered/fleet/test_restarts_leave_nothing.py` and `test_unsealing.py`.
