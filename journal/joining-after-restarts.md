@@ -49,7 +49,7 @@ A parked robot says nothing, so a courier may give it the records unnoticed. If 
 ## Wrong guesses
 
 - I expected a dead robot's raw path to lead. It had none: on known ground, one piece went raw in about ten robot-hours, and retired 15 s later.
-- I expected misread tags to leave records. Of some thousands, three did, each while its id was surveyed but in no sum yet.
+- From the small runs I concluded that misread tags leave next to nothing. The first run of 20 robots showed [what they do leave](needless-records.md#misreadings-that-passed-for-a-twin).
 - My first runs were flat, because a scripted restart does nothing to a running robot in virtual time.
 
 ## What a death still leaves

@@ -32,3 +32,17 @@ The unmet need was forced. No fleet of this size meets one by itself, and the lo
 **Not done.** Keeping old joints apart from new ones, so that one unmet need costs less. Summing raw path once its ground is known, and turning promoted closures into terms, which the other rows need.
 
 **Tests.** `tests/engines/clustered/fleet/test_needless_records.py`.
+
+## Misreadings that passed for a twin
+
+In 20 robots of `by-the-hour`, one piece stayed raw for good, and had drawn 16 promoted closures by 800 s. Its robot had read tag 6 as 7 three times in nine poses. The screening found all three, at the very spot of tag 6.
+But the fit without them was not quite quiet, as about one in four is beside a sum, so the test for twin tags ran. That took every sighting back, saw two steady spots, and left all of tag 7 to the judge.
+
+It now leaves out what has been found misread and can't be true. One robot's path was issued alone, against the fleet's sums, with 1.2% misread ids:
+
+| | robot-hours | stretches that stayed raw |
+| --- | --- | --- |
+| before | 2.7 | 9 |
+| after | 7.1 | 1, for another reason |
+
+With no sums at hand the same path was summed, so my first search for such pieces found none. The test is `test_misreads_leave_nothing.py`.

@@ -40,7 +40,9 @@ Over ten modules read accounts, and one that took a short one for whole would co
 `test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift` still fails, with 4,164 B after 360 s for 2,655 after 120. Of the difference, 934 B are raw records,
 306 B are accounts, whose rows are mostly copies of surveys, and 230 B are a table that has more digits. Short accounts alone would not pass it.
 
-## Restarts after a death (open)
+## Restarts after a death
+
+This has [since been mended](joining-after-restarts.md).
 
 A rehearsal of `by-the-hour` had 5 robots for 1,600 s, 24 restarts and a death. All five promises held, but it ended with 108 sums for 750 m of tunnel, and 274 flooded terms.
 
