@@ -11,13 +11,15 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
 
 # The places of the errors. Every step is too long by a share, and turns too far about each axis by so many of
-# its sigmas. Every sighting is from so many poses earlier than it says.
-WHEELS, GYRO, YAW, LAG = 0, slice(1, -1), -2, -1
+# its sigmas. Every sighting is from so many poses earlier than it says. In space, the inclinometer is turned
+# by so many radians about the robot's x and y.
+WHEELS, YAW, LAG = 0, -2, -1
+TILT, GYRO = {2: slice(0), 3: slice(1, 3)}, {2: slice(1, -1), 3: slice(3, -1)}  # By dimension.
 
 
 def likely_errors(group: Group) -> Floats:
     """The sigmas of a sensor that is not calibrated. At 20 poses a second, 0.1°/s is 0.18 of 0.5 mrad."""
-    return np.array([0.02, *[0.4] * (group.dof - group.dim), 1.0])
+    return np.array([0.02, *[0.02] * 2 * (group.dim - 2), *[0.4] * (group.dof - group.dim), 1.0])
 
 
 class Calibration(NamedTuple):
@@ -29,3 +31,21 @@ class Calibration(NamedTuple):
     @property
     def is_sound(self) -> bool:
         return self.variance == 1 and not self.is_sure
+
+
+class Camera(NamedTuple):
+    """What its owner has found, for all its path."""
+
+    stretch: float = 0.0  # The share by which it sees every tag too far.
+    lag: float = 0.0
+
+
+SOUND_CAMERA = Camera()
+
+
+class Stretch(NamedTuple):
+    """A robot's path is too long by a share, once its wheels have been made to agree with its camera."""
+
+    robot: int
+    share: float
+    parts: dict[tuple[int, ...], float]  # By the name of a table's claim: its part of those measurements.

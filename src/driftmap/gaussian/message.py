@@ -28,7 +28,7 @@ class Gaussian:
     vector: Floats  # η
     pins: Mapping[PoseKey, Floats] = field(default_factory=dict)
     bias: Floats | None = field(default=None, kw_only=True)  # The part of η that is due to a `Calibration`.
-    excess: float = field(default=0.0, kw_only=True)  # η's covariance beyond Λ, in times Λ.
+    excess: Floats | None = field(default=None, kw_only=True)  # η's covariance beyond Λ.
     is_biased: bool = field(default=False, kw_only=True)  # Its owner is sure of that.
     up: Floats | None = field(default=None, kw_only=True)  # The vertical in that frame, if it has tilts.
 
@@ -46,7 +46,7 @@ class Gaussian:
         size = (width := with_up(points, up).size) + dof * len(pins)
         information, vector, columns = np.zeros((size, size)), np.zeros(size), np.arange(size)
         of_pins = dict(zip(pins, columns[width:].reshape(-1, dof), strict=True))
-        bias, excess = np.zeros(size), max(message.excess for message in messages)
+        bias, excess = np.zeros(size), np.zeros((size, size))
         for message in messages:
             places = np.searchsorted(landmarks, message.landmarks)
             at = columns[: points.size].reshape(points.shape)[places].ravel()
@@ -56,14 +56,16 @@ class Gaussian:
             vector[at] += message.vector
             bias[at] += 0.0 if message.bias is None else message.bias
             information[at[:, None], at] += 0.0 if message.information is None else message.information
+            if message.excess is not None:
+                excess[at[:, None], at] += message.excess
         plain = Gaussian(landmarks, points, information, vector, pins, up=up)
         return replace(plain, bias=bias, excess=excess, is_biased=any(m.is_biased for m in messages))
 
     def reciprocal(self) -> "Gaussian":
         """The message that takes this one out of a product."""
         information = None if self.information is None else -self.information
-        bias = None if self.bias is None else -self.bias
-        return replace(self, information=information, vector=-self.vector, bias=bias)
+        bias, excess = (None if each is None else -each for each in (self.bias, self.excess))
+        return replace(self, information=information, vector=-self.vector, bias=bias, excess=excess)
 
     def marginal(self, landmarks: Ints, keeps_up: bool = False) -> "Gaussian":
         """Eliminates the others, o: Λ = Λkk − Λko Λoo⁺ Λok, η = ηk − Λko Λoo⁺ ηo."""

@@ -11,7 +11,7 @@ import numpy as np
 import orjson
 
 from driftmap.model.arrays import Floats
-from driftmap.model.beliefs import Estimates, Evidence
+from driftmap.model.beliefs import Estimates, Evidence, SensorError
 
 State = Literal["settled", "catching_up", "stalled"]
 _SLICE = 4096  # Rows at a time: the encoder needs 150 bytes for each.
@@ -189,12 +189,14 @@ class Status(Heading, kw_only=True):
     peers: list[int]  # The robots in reach, over any number of hops.
     links: dict[str, Any]  # The exchange's account of neighbours and bytes.
     engine: dict[str, int]
-    disputed: list[int] = []  # This and the next four are as in a `Provenance`.
+    disputed: list[int] = []  # From here to `tag_sizes`, all is as in a `Provenance`.
     conflicts: list[dict[str, list[tuple[int, int]]]] = []
     noisy_robots: dict[int, float] = {}
     unsound: list[tuple[int, int, int]] = []
     distrusted: list[tuple[int, int, int]] = []
     left_out: list[tuple[int, int, int]] = []
+    calibration: dict[str, SensorError] = {}
+    tag_sizes: dict[int, float] = {}
     refused: list[Refused] = []
 
 

@@ -8,6 +8,7 @@ spread is chosen by the marginal likelihood, and is nil unless another wins by a
 noisier than it says adds samples of what it moves. See journal/calibration.md.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -16,7 +17,7 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from driftmap.gaussian import tables
-from driftmap.gaussian.calibration import GYRO, WHEELS, YAW, Calibration, likely_errors
+from driftmap.gaussian.calibration import GYRO, TILT, WHEELS, YAW, Calibration, Stretch, likely_errors
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
@@ -31,7 +32,8 @@ _SPREADS = 0.0, 0.125, 0.35, 1.0  # Of the errors, over the likely ones.
 _PRICE = gate(1, 1e-3)  # In χ², for each kind of error that is not nil.
 # Each robot's unknowns cost three solves. Beyond so many slots, the least strained have none.
 _MOST_SLOTS, _FEWEST_ROBOTS, _MOST_ROBOTS = 100_000, 3, 32
-_SAMPLES = 32
+_SAMPLES, _SAMPLED = 48, 1.1  # And a margin on their sigmas, which are good to a tenth.
+_WAVES, _PLACE_M = 4, 50.0  # A robot's part of a sum is much the same over that distance.
 _UNSURE = 1.1**2  # On Σ, where errors are common. It is for the owners' own errors in estimating them.
 _COMMON = 0.1  # Where that share of the path is surely biased, the errors that the rest shows count too.
 
@@ -76,11 +78,10 @@ class _Stated(NamedTuple):
     likely: Floats  # The offsets of a likely error of each kind.
     known: Floats  # Those of the errors that the owner has found.
     bias: Floats  # And any η that it states in their place.
-    excess: Floats  # Of the variance, over the stated.
 
 
 class Miscalibration:
-    def __init__(self, solution: Solution) -> None:
+    def __init__(self, solution: Solution, stretches: Sequence[Stretch] = ()) -> None:
         lineariser, problem, noise = solution.lineariser, solution.problem, overall_scale(solution)
         starts, columns, entries = lineariser.information
         self._solution, self._used, size = solution, lineariser.used, len(lineariser.used)
@@ -91,16 +92,21 @@ class Miscalibration:
         self._margin = _UNSURE if is_common else 1.0
         stated = _stated(problem, solution.point.d, errors)
         row_bias, row_excess, _ = (np.bincount(lineariser.row_of + 1, x, len(held) + 1)[1:] for x in flaws.T)
-        self._excess = np.append(stated.excess, row_excess.clip(0) / np.where(held > 0, held, np.inf))
+        self._excess = np.append(
+            np.zeros(problem.first_row), row_excess.clip(0) / np.where(held > 0, held, np.inf)
+        )
+        self._noisy = _noisy(problem)
         first, (starts, columns, entries) = problem.first_row, problem.factor_information
         of_factors = csr_array((entries * self._used[columns], columns, starts), shape=(first, first))
         bias = np.append(of_factors @ stated.known + stated.bias, row_bias) * self._used
+        is_length = np.isin(lineariser.rows[:, 0], (Row.LENGTH, Row.SEEN))
+        lengths = np.append(np.zeros(first), lineariser.row_values(solution.point) * is_length * _STRETCH)
+        stretched = [_stretched(solution, flaws, stated, lengths, each) for each in stretches]
+        bias += sum(self._pull(each[:, :1])[:, 0] for each in stretched)
         force = solution.point.force * self._used + bias
 
         # Only the first unknown, the fleet's stretch, has any offsets in the tables.
         offsets, kinds = _unknowns(stated, of_factors, force[:first], _MOST_SLOTS // self._jacobian.shape[1])
-        is_length = np.isin(lineariser.rows[:, 0], (Row.LENGTH, Row.SEEN))
-        lengths = np.append(np.zeros(first), lineariser.row_values(solution.point) * is_length * _STRETCH)
         pulls, of_tables = of_factors @ offsets, self._pull(lengths[:, None])[:, 0]
         loads = np.column_stack([self._jacobian[:first].T @ pulls, self._jacobian.T @ bias])
         loads[:, 0] += self._jacobian.T @ of_tables
@@ -115,6 +121,10 @@ class Miscalibration:
         self._stretch = stated.likely[:, 0] / _STRETCH
         # By slot: how far that has moved the solution, and then a root of the covariance of that.
         self.moves = np.column_stack([moves @ np.append(means, 1), moves[:, :-1] @ root])
+        self.stated = moves[:, -1].copy()  # The part of the first that rests on owners' words.
+        if stretched:  # One robot's stretch may have made another's seem so, so each may also be nil.
+            doubts = np.hstack([each[:, len(stretched) == 1 :] for each in stretched])
+            self.moves = np.hstack([self.moves, solution.sigma.times(self._jacobian.T @ self._pull(doubts))])
 
     def marginals(self, noise_scale: float) -> Marginals:
         """For a belief that multiplies their sigmas by that scale."""
@@ -132,17 +142,68 @@ class Miscalibration:
 
     @cached_property
     def samples(self) -> Floats:
-        """Columns for the noise that is not stated. Λ J times an error of covariance Σ is a noise of η."""
-        if not (share := (self._excess * self._used)[:, None] ** 0.25).any():
+        """Columns for the noise that is not stated.
+
+        Steps move each row of a table much by itself, and as far as gives its η the variance that it states.
+        """
+        problem, random = self._solution.problem, np.random.default_rng(0)
+        if not (self._noisy or self._excess.any()):
             return self.moves[:, :0]
-        errors = self._jacobian @ self._solution.samples(_SAMPLES).reshape(-1, _SAMPLES)
-        loads = self._jacobian.T @ (share * self._pull(share * errors))
-        return self._solution.sigma.times(loads) / _SAMPLES**0.5
+        weights, squares = 1 / np.where(self._diagonal > 0, self._diagonal, np.inf), self._upper.power(2)
+        gains = squares @ weights + squares.T @ weights - self._diagonal
+        sigmas = (self._excess / np.where(gains > 0, gains, np.inf))[:, None] ** 0.5
+        pulls, starts = (
+            self._pull(sigmas * random.standard_normal((len(sigmas), _SAMPLES))),
+            problem.numbers.coordinate_start,
+        )
+        for n, excess in self._noisy.items():
+            factor = problem.claims[n].factor
+            assert factor
+            root = factor.root.T if factor.shakes is None else factor.root.T @ factor.shakes
+            pulls[starts[n] : starts[n + 1]] = (
+                excess**0.5 * root @ random.standard_normal((root.shape[1], _SAMPLES))
+            )
+        loads = self._jacobian.T @ (pulls * self._used[:, None])
+        return self._solution.sigma.times(loads) * (_SAMPLED / _SAMPLES**0.5)
 
     def _pull(self, offsets: Floats) -> Floats:
         """Λ times each column."""
         offsets, used = offsets * self._used[:, None], self._used[:, None]
         return (self._upper @ offsets + self._upper.T @ offsets - self._diagonal[:, None] * offsets) * used
+
+
+def _stretched(
+    solution: Solution, flaws: Floats, stated: _Stated, lengths: Floats, stretch: Stretch
+) -> Floats:
+    """Its offsets, and then a root of their covariance.
+
+    A row says how much of it is from robots that are sure of an error, as this one is. If there are others,
+    its own part is known only for each table as a whole, and may vary from place to place.
+    """
+    problem, lineariser, first = solution.problem, solution.lineariser, solution.problem.first_row
+    held, sure = tables.diagonal(problem.tables.upper), flaws[:, 2]
+    claim_of, parts = (
+        owners(problem.row_start),
+        np.array([stretch.parts.get(x.name, 0.0) for x in problem.claims]),
+    )
+    all_held, all_sure = (np.bincount(claim_of, np.abs(x), len(parts)) for x in (held, sure))
+    own = np.minimum(parts * all_held / np.where(all_sure > 0, all_sure, np.inf), 1)[claim_of]
+    mean, sigma, total = (
+        np.bincount(lineariser.row_of + 1, x, len(lineariser.rows) + 1)[1:]
+        for x in (own * sure, np.minimum(own, 1 - own) * sure, held)
+    )
+    waves = np.random.default_rng(0).standard_normal((problem.group.dim, _WAVES)) / _PLACE_M
+    places = solution.values[lineariser.rows[:, 1], : problem.group.dim]
+    phases = (places - places[:1]) @ waves
+    shares = np.column_stack(
+        [mean, sigma[:, None] * np.hstack([np.cos(phases), np.sin(phases)]) / _WAVES**0.5]
+    )
+    offsets = np.zeros((len(lengths), shares.shape[1]))
+    offsets[first:] = lengths[first:, None] * (shares / np.where(total > 0, total, np.inf)[:, None]).clip(
+        -1, 1
+    )
+    offsets[:first, 0] = stated.likely[:, 0] * (stated.robot == stretch.robot)
+    return offsets * stretch.share / _STRETCH
 
 
 def _unknowns(stated: _Stated, information: csr_array, force: Floats, most: int) -> tuple[Floats, Ints]:
@@ -216,6 +277,20 @@ def _calibrations(problem: Problem) -> dict[int, Calibration]:
     return dict(sorted(best.items()))
 
 
+def _noisy(problem: Problem) -> dict[int, float]:
+    """By claim, its steps' variance beyond the stated. Path with no estimate takes its owner's next."""
+    found, later = dict[int, float](), dict[int, float]()
+    for n, claim in reversed([*enumerate(problem.claims)]):
+        if (own := claim.calibration) and claim.factor:
+            robot, variance = claim.factor.anchor[0], own.variance
+            if len(own.errors):
+                is_blind = own.yaw_sigma == variance == 1
+                variance = later[robot] = later.get(robot, 1.0) if is_blind else variance
+            if variance > 1:
+                found[n] = variance - 1
+    return found
+
+
 def _stated(problem: Problem, d: Floats, errors: dict[int, Floats]) -> _Stated:
     """Lengths are as believed. Stated ones share their noise with the residuals, which looks like a scale."""
     group, dim, starts = problem.group, problem.group.dim, problem.numbers.coordinate_start
@@ -232,7 +307,9 @@ def _stated(problem: Problem, d: Floats, errors: dict[int, Floats]) -> _Stated:
     at = at[is_step[problem.end_claim[ends]]]  # Whatever states no offsets counts as one step.
     offsets[at, WHEELS] = stretch[at]
     weights = tables.diagonal(problem.factor_information)[at[:, dim:], None]
-    offsets[at[:, dim:], GYRO] = np.eye(group.dof - dim) / np.sqrt(np.where(weights > 0, weights, np.inf))
+    offsets[at[:, dim:], GYRO[dim]] = np.eye(group.dof - dim) / np.sqrt(
+        np.where(weights > 0, weights, np.inf)
+    )
     for ends, count in (problem.point_ends, dim), (problem.polar_ends, 1):
         seen = ends[
             (problem.anchor[problem.end_claim[ends]] > 0) & (problem.end_node[ends] >= problem.pose_count)
@@ -240,11 +317,13 @@ def _stated(problem: Problem, d: Floats, errors: dict[int, Floats]) -> _Stated:
         at = problem.end_coordinate[seen, None] + np.arange(count)
         stretch[at] = problem.end_value[seen, :count] + d[at]
 
-    bias, excess = np.zeros(len(robot)), np.zeros(len(is_step))
+    if len(tilts := np.flatnonzero(problem.has_up & problem.polar)):
+        offsets[starts[tilts, None] + np.arange(2), TILT[dim]] = np.eye(2)
+
+    bias = np.zeros(len(robot))
     given: dict[int, Floats] = {}
     for n, claim in enumerate(problem.claims):
-        if (calibration := claim.calibration) and (factor := claim.factor):
-            excess[n] = calibration.variance - 1
+        if claim.calibration and (factor := claim.factor):
             if factor.offsets is not None:
                 given[n] = factor.offsets
             if factor.bias is not None:
@@ -254,4 +333,4 @@ def _stated(problem: Problem, d: Floats, errors: dict[int, Floats]) -> _Stated:
     which = np.where(np.isin(robot, robots), robots.searchsorted(robot), -1)
     known = np.einsum("nk,nk->n", offsets, sizes[which])
     kinds = np.column_stack([stretch * _STRETCH, (offsets * likely)[:, [WHEELS, YAW]]])
-    return _Stated(robot, kinds, known, bias, excess[claim_of])
+    return _Stated(robot, kinds, known, bias)

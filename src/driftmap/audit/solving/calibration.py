@@ -12,7 +12,9 @@ from dataclasses import dataclass, replace
 import numpy as np
 from scipy import sparse
 from scipy.linalg import block_diag, cho_solve, solve_triangular
+from scipy.special import ndtri
 
+from driftmap.audit.solving import tilts
 from driftmap.audit.solving.normal import Factoriser, Normal, Triangle, UnsolvableError, columns_of
 from driftmap.audit.solving.problem import Factors, Model, Problem
 from driftmap.audit.tables import BULK, SIGHTINGS, Kind
@@ -20,9 +22,11 @@ from driftmap.model.arrays import Floats
 
 # An uncalibrated sensor's sigmas: of a scale, of a step's turn in its own sigmas, and of a lag in poses.
 _SCALE, _TURN, _LAG = 0.02, 0.4, 1.0
+_TILT = 0.02  # And of the angle at which an inclinometer is mounted.
 _SPREADS = 0.1, 0.35, 1.0  # Over those.
 _PRICE = 6.0  # In χ², of anything but a sound sensor.
-_SAMPLES = 16
+_RULED_OUT = 12.0  # In χ², of the noise that the steps' jitter suggests.
+_SAMPLES, _NOISES = 16, 64  # Of θ, and of noise that is not stated.
 _VARIANCES = 2.0 ** np.arange(12)  # Of the steps, over the stated.
 _RIDGE = 1e-4  # It holds whatever a robot's own steps and sightings leave free.
 
@@ -40,16 +44,15 @@ def loads_of(problem: Problem, state: Floats) -> Loads:
     """Of a robot's own problem, at the whole solution. The rows are its variables' coordinates."""
     group, (robot,) = problem.group, problem.variables.pose_ids
     bulk = replace(problem, factors=[each for each in problem.factors if each.kind in BULK])
-    count, excess, random = 3 + group.dof - group.dim, _excess(bulk, state), np.random.default_rng(robot)
-    forces = np.zeros((len(state), group.dof, count + _SAMPLES * bool(excess)))
+    count, excess, random = {2: 4, 3: 8}[group.dim], _excess(bulk, state), np.random.default_rng(robot)
+    forces = np.zeros((len(state), group.dof, count + _NOISES * bool(excess)))
     information, scores = np.zeros((count, count)), np.zeros(count)
     for factors, offsets in _offsets(bulk, state, count):
         (residual, for_a, for_b), slopes = factors.linearised(group, state), factors.root @ offsets
         information += (flat := slopes.reshape(-1, count)).T @ flat
         scores -= residual.ravel() @ flat
-        # Its sightings may widen as its steps do, as under `noise_scale`: no sum can tell the two apart.
         noise = random.standard_normal((*residual.shape, forces.shape[2] - count))
-        errors = np.concatenate([slopes, noise * excess**0.5], axis=2)
+        errors = np.concatenate([slopes, noise * excess**0.5 * (factors.kind is Kind.ODOMETRY)], axis=2)
         np.add.at(forces, factors.a, for_a.mT @ errors)
         np.add.at(forces[:, : for_b.shape[2]], factors.b, for_b.mT @ errors)
     return Loads(forces.reshape(-1, forces.shape[2]), information, scores)
@@ -63,7 +66,7 @@ def errors_of(
     Each robot's rows are at those columns of the triangle, or at −1.
     """
     size, noise = len(triangle.pivots), max(fit, 1.0)
-    unstated, parts, held, scores = np.zeros((size, _SAMPLES)), [], [], []
+    unstated, parts, held, scores = np.zeros((size, _NOISES)), [], [], []
     for at, loads in robots:
         count, forces, at = len(loads.scores), loads.forces[at >= 0], at[at >= 0]
         places = at.repeat(count), np.tile(np.arange(count), len(at))
@@ -78,7 +81,7 @@ def errors_of(
     pulls = sparse.hstack(parts, format="csc")
     given = [pulls.T @ solved(pulls[:, [n]].toarray().ravel()) for n in range(pulls.shape[1])]
     errors, gain = _estimated((block_diag(*held) - given) / noise, np.concatenate(scores) / noise, len(parts))
-    forces = np.hstack([pulls @ errors, unstated / _SAMPLES**0.5])
+    forces = np.hstack([pulls @ errors, unstated / _NOISES**0.5])
     moves = [np.append(solved(force), 0.0) for n, force in enumerate(forces.T) if force.any() or not n]
     return np.column_stack(moves)[triangle.columns], gain * noise
 
@@ -124,24 +127,27 @@ def _offsets(problem: Problem, state: Floats, count: int) -> Iterator[tuple[Fact
         seen = group.to_local(state[factors.a], state[factors.b, :dim])
         if factors.kind is Kind.ODOMETRY:
             weights = np.linalg.norm(factors.root, axis=1)[:, dim:, None]
-            offsets[:, :dim, 0], offsets[:, dim:, 3:] = _SCALE * seen, _TURN * np.eye(count - 3) / weights
+            offsets[:, :dim, 0] = _SCALE * seen
+            offsets[:, dim:, 3:] = _TURN * np.eye(group.dof - dim, count - 3) / weights
         elif factors.kind in SIGHTINGS:
             if factors.model is Model.POLAR:
                 seen = np.linalg.norm(seen, axis=1)[:, None] * np.eye(dim)[0]
             plain = replace(factors, root=np.broadcast_to(np.eye(dim), factors.root.shape))
             late = np.einsum("nij,nj->ni", plain.linearised(group, state)[1], moves[factors.a])
             offsets[..., 1], offsets[..., 2] = _SCALE * seen, -_LAG * late
+        elif factors.kind is Kind.TILT:
+            offsets[..., -2:] = _TILT * tilts.linearised(state[factors.b], factors.value)[1][..., 3:5]
         yield factors, offsets
 
 
 def _excess(problem: Problem, state: Floats) -> float:
-    """The steps' variance beyond the stated, in times that, by the restricted likelihood."""
+    """The steps' variance beyond the stated, in times that, by their jitter or the restricted likelihood."""
     free = problem.unknowns()
     if (redundancy := problem.rows() - int(free.sum())) <= 0:
         return 0.0
     normal, factorise = Normal(problem, columns := columns_of(free)), Factoriser(columns)
     steps = sum(f.root.shape[0] * f.root.shape[1] for f in problem.factors if f.kind is Kind.ODOMETRY)
-    costs: list[float] = []
+    costs, scales = list[float](), list[float]()
     for variance in _VARIANCES.tolist():
         here = normal.at(replace(problem, factors=_loosened(problem.factors, variance)), state)
         here.upper.data[here.upper.indptr[1:] - 1] += _RIDGE
@@ -152,9 +158,24 @@ def _excess(problem: Problem, state: Floats) -> float:
         squares = 2 * here.cost - float(np.vdot(here.gradient, triangle.solve(here.gradient)))
         scale, volume = max(squares / redundancy, 1.0), np.log(triangle.pivots).sum()
         costs.append(squares / scale + redundancy * np.log(scale) + volume + steps * np.log(variance))
-        if costs[-1] > min(costs) + _PRICE:
+        scales.append(scale)
+        if costs[-1] > min(costs) + _RULED_OUT:
             break
+    if (jitter := _jitter(problem) / scales[int(np.argmin(costs))]) > 2:
+        there = np.interp(np.log2(jitter), np.arange(len(costs)), costs, right=np.inf)
+        if there < min(costs) + _RULED_OUT:
+            return jitter - 1
     return float(_VARIANCES[np.argmin(costs)] - 1) if costs[0] - min(costs) > _PRICE else 0.0
+
+
+def _jitter(problem: Problem) -> float:
+    """Half the variance between consecutive steps, over the stated, if every axis has about the same."""
+    runs = [f.where(np.argsort(f.a)) for f in problem.factors if f.kind is Kind.ODOMETRY and len(f.a) > 50]
+    if not runs:
+        return 0.0
+    changes = np.einsum("nij,nj->ni", runs[0].root[1:], np.diff(problem.group.log(runs[0].value), axis=0))
+    variances = (np.median(np.abs(changes), axis=0) / ndtri(0.75)) ** 2 / 2
+    return float(variances.mean()) if variances.max() < 4 * variances.min() else 0.0
 
 
 def _loosened(factors: Sequence[Factors], variance: float) -> list[Factors]:

@@ -75,6 +75,7 @@ class Subject(IntEnum):
     INHERITED = 8  # As an earlier release counted: a piece or a pull of its own kind.
     UNCOUNTED = 9  # Nothing: how many closures of an earlier release pull at the owner's path.
     LINEAGE = 10  # A life and a count: which log it has.
+    CAMERA = 12  # Nothing: what the owner has found of its camera.
 
 
 @dataclass(frozen=True, slots=True)

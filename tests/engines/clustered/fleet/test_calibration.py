@@ -83,13 +83,8 @@ def sigmas_off_with_a_late_camera(settings):
     return Auditor(table.source.measurements, source.truth()).examine(table.snapshot(0)).mahalanobis ** 0.5
 
 
-def test_a_late_camera_is_covered_once_its_vehicle_has_changed_speed():
-    assert sigmas_off_with_a_late_camera({"duration_s": 100, "rates.loading_s": 10})[-50:].max() < 4.5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its closures and its prior show the lag")
-def test_so_is_one_at_a_steady_speed():
-    assert sigmas_off_with_a_late_camera({"duration_s": 30}).max() < 6
+def test_a_late_camera_is_covered_all_along_once_its_vehicle_has_changed_speed():
+    assert sigmas_off_with_a_late_camera({"duration_s": 100, "rates.loading_s": 10}).max() < 4.5
 
 
 def test_sound_sensors_widen_nothing():

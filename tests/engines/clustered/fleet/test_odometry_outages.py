@@ -13,6 +13,7 @@ from driftmap.virtual.aims import dead_odometry
 from driftmap.virtual.run import observe
 from tests.engines.clustered.fleet.rides import Lap, Ride
 from tests.engines.clustered.fleet.table import renumbered
+from tests.engines.clustered.fleet.test_calibration import converged
 
 
 def rejected(table, robot=0):
@@ -184,9 +185,8 @@ def test_odometry_that_understates_its_noise_among_tags_leaves_the_poses_covered
     assert ride.misses(ride.table().rest()) < 6
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its likelihood gains no more than a sound one's may"
-)
-def test_so_does_it_on_a_drive_that_hardly_shows_it():
-    ride = Ride("park", understated=10, seed=4)
-    assert ride.misses(ride.table().rest()) < 6
+@pytest.mark.parametrize(("dim", "times", "seed"), [(2, 10, 4), (2, 10, 6), (2, 4, 2), (3, 10, 9)])
+def test_so_does_it_on_a_drive_that_hardly_shows_it(dim, times, seed):
+    ride = Ride("park", dim, understated=times, seed=seed)
+    assert ride.misses(table := ride.table().rest()) < 6
+    assert converged(table).held and "inflates" in converged(table, 2.0).detail

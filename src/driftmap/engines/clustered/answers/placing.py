@@ -156,6 +156,16 @@ class Placed:
             self._levers(), self._turns, rows["gains"], rows["spread"], self.owners, parted
         )
 
+    def stretched(self, share: float) -> Floats:
+        """How far each pose moves if its measurements are that much too long, while the variables stay."""
+        group, dim, centres = self.group, self.group.dim, self._centres[:, None]
+        pins = np.zeros((*self.pins.shape[:2], group.dof))
+        pins[..., :dim] = times(group.rotation(self.pins).mT, self.pins[..., :dim] - centres)
+        moves = np.hstack([x.reshape(len(centres), -1) for x in (pins, self.points - centres)])
+        shifts = -times(self.slopes(), times(self.parting()[..., : moves.shape[1]], moves)[self.owners])
+        shifts[:, :dim] += self._levers()
+        return share * shifts
+
     def axes(self) -> Floats:
         """From each pose's tangent to its frame's axes."""
         axes = np.tile(np.eye(self.group.dof), (len(self.rows), 1, 1))

@@ -5,16 +5,36 @@ With S the whitened amounts by which the measurements read too high for each err
 
 from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
 from driftmap.engines.clustered.chain import kernels
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Elimination, Fit, Given
-from driftmap.gaussian.calibration import GYRO, LAG, WHEELS, Calibration
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.gaussian.calibration import GYRO, LAG, TILT, WHEELS, Calibration, likely_errors
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Floats, Ints
+
+_NUDGE = 0.02
+
+
+class Giving(NamedTuple):
+    """With errors θ taken out, the χ² at a δ of the shape is t · moments · t + |root δ + targets t|².
+
+    Here t is [θ, 1].
+    """
+
+    moments: Floats
+    root: Floats
+    targets: Floats
+
+    def of(self, slopes: Floats) -> tuple[Floats, Floats]:
+        """The best slopes · δ, as a matrix on t, and its covariance."""
+        whitened = np.linalg.solve(self.root.T, slopes.T).T
+        return -whitened @ self.targets, whitened @ whitened.T
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,9 +52,9 @@ class Sensitivity:
     def _step_errors(self) -> Floats:
         roots, dim = self.fit.chain.steps.roots, self.fit.chain.group.dim
         turns = np.eye(roots.shape[1] - dim)
-        errors = np.zeros((*roots.shape[:2], len(turns) + 2))
+        errors = np.zeros((*roots.shape[:2], len(likely_errors(self.fit.chain.group))))
         errors[:, :dim, WHEELS] = self.moves[:, :dim]
-        errors[:, dim:, GYRO] = turns / np.abs(np.einsum("nii->ni", roots))[:, dim:, None]
+        errors[:, dim:, GYRO[dim]] = turns / np.abs(np.einsum("nii->ni", roots))[:, dim:, None]
         return errors
 
     @cached_property
@@ -42,7 +62,20 @@ class Sensitivity:
         fit, chain = self.fit, self.fit.chain
         slopes = chain.steps.roots @ self._step_errors
         rows = fit.step_rows, fit.sighting_rows, chain.seen_from, chain.tracks
-        return _loads(*rows, len(fit.points), slopes, np.ascontiguousarray(self.moves))
+        on_poses, of_lag, late, moments = _loads(
+            *rows, len(fit.points), slopes, np.ascontiguousarray(self.moves)
+        )
+        on_shape = np.zeros((fit.shape.size, slopes.shape[2]))
+        on_shape[: len(of_lag), LAG] = of_lag
+        if fit.up is not None:  # A turn of the inclinometer reads as a turn of the pose.
+            views, places, tracks = fit.views
+            tilts, at = views[is_tilt := tracks == len(fit.points), :2], TILT[3]
+            loads = tilts.mT @ tilts[..., 3:5]
+            np.add.at(on_poses[..., at], places[is_tilt], loads[:, :6])
+            moments[at, at], on_shape[-3:, at], moments[-1, at] = (
+                loads[:, rows].sum(axis=0) for rows in (slice(3, 5), slice(6, 9), 9)
+            )
+        return on_poses, on_shape, late, moments
 
     def shifts(self, given: Given, errors: Floats) -> Floats:
         """How far those errors move each pose, while all that is given stays."""
@@ -50,23 +83,22 @@ class Sensitivity:
 
     def passed_on(self, given: Given) -> Floats:
         """The η on [the last pose, the landmarks] that each error makes."""
-        on_poses, on_points, _, _ = self._loads
+        on_poses, on_shape, _, _ = self._loads
         (_, dof, count), width = on_poses.shape, given.gains.shape[2]
         vectors = (given.gains.reshape(-1, width).T @ on_poses.reshape(-1, count))[:-1]
-        vectors[dof : dof + len(on_points), LAG] += on_points
+        vectors[dof:] += on_shape
         return vectors
 
-    def moments(self, elimination: Elimination) -> Floats:
-        """The χ² that is left with errors θ taken out is [θ, 1] · moments · [θ, 1]."""
+    def giving(self, elimination: Elimination) -> Giving:
         (on_poses, _, _, plain), given = self._loads, elimination.given()
         (_, dof, count), triangle = on_poses.shape, elimination.triangle
         taken = np.linalg.solve(triangle[dof:-1, dof:-1].T, self.passed_on(given)[dof:])
         moves = np.stack([*(self.shifts(given, unit) for unit in np.eye(count)), -given.gains[..., -1]])
         moments = plain.copy()
         moments[:, :-1] -= moves.reshape(count + 1, -1) @ on_poses.reshape(-1, count)
-        moments[:, :-1] -= np.column_stack([taken, triangle[dof:-1, -1]]).T @ taken
+        moments[:, :-1] -= (targets := np.column_stack([taken, triangle[dof:-1, -1]])).T @ taken
         moments[:, -1] = *moments[-1, :-1], elimination.misfit
-        return moments
+        return Giving(moments, triangle[dof:-1, dof:-1], targets)
 
     def corrected(self, errors: Floats) -> Chain:
         """The chain with those taken out of its measurements."""
@@ -78,11 +110,48 @@ class Sensitivity:
         return replace(chain, steps=steps, sightings=seen)
 
 
+def loosened(chain: Chain, of_steps: float, of_sightings: float = 1.0) -> Chain:
+    """With so many times the variances."""
+    steps, seen = chain.steps, chain.sightings
+    return replace(
+        chain,
+        steps=replace(steps, roots=steps.roots / of_steps**0.5),
+        sightings=replace(seen, roots=seen.roots / of_sightings**0.5),
+    )
+
+
+def noise_of_steps(fit: Fit, gains: Floats) -> Floats:
+    """The covariance that their stated noise gives to η, over the variables that the gains are for."""
+    rows = fit.step_rows[..., :-1] @ np.concatenate([gains[:-1], gains[1:]], axis=1)
+    return np.tensordot(rows, rows, axes=([0, 1], [0, 1]))
+
+
+def noisy_spreads(window: Window, variance: float) -> Floats:
+    """If the steps have so many times their variance. Their part of a spread is its slope for that."""
+    if variance == 1:
+        return window.spreads
+    fit = window.settled.last.fit
+    looser = replace(fit, chain=loosened(fit.chain, 1 + _NUDGE)).eliminated(window.first_pinned)
+    return window.spreads + (variance - 1) / _NUDGE * (
+        looser.given(window.last_pinned).spreads - window.spreads
+    )
+
+
+def covering_spreads(window: Window, known: Calibration) -> Floats:
+    """With all that the calibration does to each pose."""
+    if known.is_sound:
+        return window.spreads
+    shifts = Sensitivity(window.settled.fit).shifts(window.given, known.errors)[..., None]
+    return noisy_spreads(window, known.variance) + shifts @ shifts.mT
+
+
 def message_of(elimination: Elimination, calibration: Calibration) -> Gaussian:
     """Its message, with what that calibration has put into it."""
-    message, fit = elimination.message(), elimination.fit
-    bias = Sensitivity(fit).passed_on(elimination.given())[fit.chain.group.dof :] @ calibration.errors
-    return replace(message, bias=bias, excess=calibration.variance - 1, is_biased=calibration.is_sure)
+    fit, given, dof, excess = elimination.fit, elimination.given(), elimination.fit.chain.group.dof, None
+    bias = Sensitivity(fit).passed_on(given)[dof:] @ calibration.errors
+    if calibration.variance > 1:
+        excess = (calibration.variance - 1) * noise_of_steps(fit, given.gains[..., dof:-1])
+    return replace(elimination.message(), bias=bias, excess=excess, is_biased=calibration.is_sure)
 
 
 @kernel

@@ -1,7 +1,5 @@
 """Estimates a robot's calibration from its last few minutes among tags, as a function of its log alone.
 
-Each error is either nil or about as large as is likely. The robot is sure of its errors if the cases with
-any are likelier than the one with none, which a sound sensor's noise seldom makes them.
 journal/calibration.md has the figures.
 """
 
@@ -9,9 +7,7 @@ import zlib
 from collections.abc import Iterator, MutableMapping
 from contextlib import suppress
 from dataclasses import replace
-from functools import cache
-from itertools import islice, pairwise, product
-from typing import NamedTuple
+from itertools import islice, pairwise
 
 import msgspec
 import numpy as np
@@ -20,37 +16,48 @@ from driftmap.engines.clustered.chain import spots
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Fit
-from driftmap.engines.clustered.chain.sensitivity import Sensitivity
+from driftmap.engines.clustered.chain.sensitivity import Giving, Sensitivity, loosened
+from driftmap.engines.clustered.path.calibration_pool import (
+    ANY_ODDS,
+    PRICE,
+    VARIANCES,
+    Gap,
+    Pool,
+    Shown,
+    likeliest,
+)
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.screening import screening
 from driftmap.engines.clustered.path.store import Block, Store
-from driftmap.gaussian.calibration import LAG, WHEELS, YAW, Calibration, likely_errors
+from driftmap.engines.clustered.path.tilts import up_by_prior
+from driftmap.gaussian.calibration import LAG, Calibration, likely_errors
 from driftmap.gaussian.gate import gate
-from driftmap.geometry import Group
-from driftmap.geometry.group import times
+from driftmap.geometry.group import TINY, times
+from driftmap.geometry.vertical import level_axes
 from driftmap.model.arrays import Floats, Ints
 
 _SPAN_BLOCKS, _SPANS = 2, 8  # One fit has 400 steps, and an estimate pools 160 s at 20 poses a second.
 _REACH = 48  # Spans, within which it looks for those that have tags.
 _FEWEST_STEPS, _MOST_LANDMARKS = 16, 48  # Of one fit.
-# Before any evidence: the odds of any error, and of each one besides. Gravity steadies most roll and pitch.
-_ANY_ODDS, _USUAL_ODDS, _TILT_ODDS, _LAG_ODDS = 0.01, 0.5, 0.01, 1e-4
 _CHANGE_SIGMAS = 8.0  # Of a step.
 _NOTE = b"calibration"
-_VARIANCES = 3.0 ** np.arange(8)  # Of the steps, over the stated: those that are tried.
-_PRICE = gate(1, 1e-3)  # Of any but the first, in χ².
 _FAULT = gate(1, 1e-4)  # The price of a moved tag, as a rival to such noise.
-_Noted = list[tuple[int, tuple[int, int, int], list[tuple[list[list[float]], list[float]]]]]
-
-
-class _Shown(NamedTuple):
-    moments: Floats  # As `Sensitivity.moments`, at the variance that suits it best.
-    gains: Floats  # By how much each variance lowers twice the negative log likelihood.
+_Noted = list[
+    tuple[
+        int, tuple[int, int, int], list[tuple[list[list[float]], list[float], Gap | None, int, list[float]]]
+    ]
+]
 
 
 def calibration_at(
     store: Store, issued: Issued, number: int, screened: int | None = None, false: Ints = NONE
 ) -> Calibration:
+    return pool_at(store, issued, number, screened, false).calibration
+
+
+def pool_at(
+    store: Store, issued: Issued, number: int, screened: int | None = None, false: Ints = NONE
+) -> Pool:
     """Around the pose with that number. Beyond the one numbered `screened`, only what is issued counts.
 
     `false` are seqs to leave out, besides those that are rejected or in doubt.
@@ -58,7 +65,7 @@ def calibration_at(
     behind, ahead = blocks_behind(store.block_of(number))
     firsts = reversed(range(behind, ahead, _SPAN_BLOCKS))
     spans = filter(None, (_of_span(store, issued, first, screened, false) for first in firsts))
-    return _estimate(store.group, [shown for span in islice(spans, _SPANS) for shown in span])
+    return Pool(store.group, [shown for span in islice(spans, _SPANS) for shown in span])
 
 
 def blocks_behind(block: int) -> tuple[int, int]:
@@ -71,44 +78,21 @@ def note(store: Store) -> dict[bytes, bytes]:
     """What the newest spans have shown, so that a restart need not read them again."""
     oldest = min(sorted(at for at, (_, shown) in store.calibrations.items() if shown)[-_SPANS:], default=0)
     kept = sorted(item for item in store.calibrations.items() if item[0] >= oldest)
-    spans = [(first, basis, [(x.tolist(), y.tolist()) for x, y in shown]) for first, (basis, shown) in kept]
-    return {_NOTE: msgspec.msgpack.encode(spans)} if spans else {}
+    spans = [(first, basis, shown) for first, (basis, shown) in kept]
+    return {_NOTE: msgspec.msgpack.encode(spans, enc_hook=np.ndarray.tolist)} if spans else {}
 
 
 def recall(store: Store, notes: MutableMapping[bytes, bytes]) -> None:
     """Takes that out of the notes."""
     with suppress(KeyError, msgspec.DecodeError):
         for first, basis, shown in msgspec.msgpack.decode(notes.pop(_NOTE), type=_Noted):
-            store.calibrations[first] = basis, [_Shown(np.array(x), np.array(y)) for x, y in shown]
+            store.calibrations[first] = (
+                basis,
+                [Shown(np.array(x), np.array(y), gap, n, np.array(z)) for x, y, gap, n, z in shown],
+            )
 
 
-def _estimate(group: Group, shown: list[_Shown]) -> Calibration:
-    likely = likely_errors(group)
-    if not shown:
-        return Calibration(0 * likely, 1.0)
-    moments, gains = (np.sum(column, axis=0) for column in zip(*shown, strict=True))
-    has, prior = _cases(len(likely))
-    sigmas = has * likely
-    information = np.eye(len(likely)) + moments[:-1, :-1] * sigmas[:, None] * sigmas[:, :, None]
-    scores, covariances = -moments[:-1, -1] * sigmas, np.linalg.inv(information)
-    means = np.einsum("nij,nj->ni", covariances, scores)
-    odds = ((means * scores).sum(axis=1) - np.linalg.slogdet(information)[1]) / 2 + prior
-    is_sure = bool(np.logaddexp.reduce(odds[1:]) > odds[0])
-    errors = means[np.where(has[:, WHEELS] * has[:, YAW], odds, -np.inf).argmax()]
-    variance = _VARIANCES[gains.argmax()] if gains.max() > _PRICE else 1.0
-    yaw_sigma = abs(covariances[-1, YAW, YAW]) ** 0.5
-    return Calibration(errors * likely, float(yaw_sigma), float(variance), is_sure)
-
-
-@cache
-def _cases(count: int) -> tuple[Floats, Floats]:
-    """Which errors each has, and the logarithm of its odds."""
-    has = np.array(list(product((0.0, 1.0), repeat=count)))
-    each = [_USUAL_ODDS, *[_TILT_ODDS] * (count - 3), _USUAL_ODDS, _LAG_ODDS]
-    return has, has @ np.log(each) + np.log(_ANY_ODDS) * has.any(axis=1)
-
-
-def _of_span(store: Store, issued: Issued, first: int, screened: int | None, false: Ints) -> list[_Shown]:
+def _of_span(store: Store, issued: Issued, first: int, screened: int | None, false: Ints) -> list[Shown]:
     blocks = store.blocks[first : first + _SPAN_BLOCKS]
     if all(block.size == block.steps for block in blocks):
         return []
@@ -121,7 +105,14 @@ def _of_span(store: Store, issued: Issued, first: int, screened: int | None, fal
     basis = last, sum(block.size for block in blocks), zlib.crc32(left_out.tobytes())
     kept = store.calibrations.pop(first, None)
     if not kept or kept[0] != basis:
-        kept = basis, list(filter(None, map(_shown_by, _chains(store, blocks, last, left_out))))
+        kept = (
+            basis,
+            [
+                x
+                for chain in _chains(store, blocks, last, left_out)
+                if (x := _shown_by(store, chain, left_out))
+            ],
+        )
     store.calibrations[first] = kept
     if len(store.calibrations) > _REACH + _SPANS:
         del store.calibrations[next(iter(store.calibrations))]
@@ -152,62 +143,90 @@ def _halves(chain: Chain) -> tuple[Chain, Chain]:
     return chain.part(0, middle), chain.part(middle + 1, len(chain.steps))
 
 
-def _shown_by(chain: Chain) -> _Shown | None:
+def _shown_by(store: Store, chain: Chain, left_out: Ints) -> Shown | None:
     """None if something else is wrong with it, such as a tag that has moved."""
     settled, count = suspect_fit(chain, pinned=True), chain.redundancy
     if not (settled.converged and count):
         return None
-    moments, gains = _weighed(fit := settled.fit)
-    if not np.isfinite(moments).all():
+    loose, giving, scale, gains = _weighed(fit := settled.fit)
+    if not np.isfinite(moments := giving.moments / scale).all():
         return None
-    if gains.max() > _PRICE / 2 and screening.gain_by_a_move(fit) > gains.max() + _FAULT:
+    if gains.max() > PRICE / 2 and screening.gain_by_a_move(fit) > gains.max() + _FAULT:
         return None
     if not screening.is_quiet(fit):
-        errors, misfit, _ = _best(chain.group, Sensitivity(fit).moments(fit.eliminated(pinned=True)))
+        errors, misfit, _ = likeliest(
+            chain.group, Sensitivity(fit).giving(fit.eliminated(pinned=True)).moments
+        )
         scale = max(misfit / count, 1.0)
-        mended = _loosened(Sensitivity(fit).corrected(errors), scale * _VARIANCES[gains.argmax()], scale)
+        mended = loosened(Sensitivity(fit).corrected(errors), scale * VARIANCES[gains.argmax()], scale)
         if not screening.is_quiet(replace(fit, chain=mended).settled(pinned=True).fit):
             return None
+    if len(tilts := store.tilted(chain, lambda seqs: ~among(left_out, seqs), first=1).tilts) > 1:
+        moments += _by_tilts(store, loose.tilted(tilts), giving.moments, scale)
     # At a steady speed only noise would speak of a lag, and falsely if it is not as stated.
     if np.ptp(times(chain.steps.roots, Sensitivity(fit).moves), axis=0).max() < _CHANGE_SIGMAS:
         moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
-    return _Shown(moments, gains)
+    changes = times(chain.steps.roots[1:], np.diff(chain.group.log(chain.steps.values), axis=0))
+    jitter = np.log(np.median(changes**2, axis=0) / (2 * gate(1, 0.5) * scale) + TINY)
+    return Shown(moments, gains, _best_gap(fit, giving, scale), len(changes), jitter)
 
 
-def _weighed(fit: Fit) -> _Shown:
-    """Tries ever larger variances, until the marginal likelihood clearly falls."""
+def _by_tilts(store: Store, fit: Fit, without: Floats, scale: float) -> Floats:
+    """What its tilts add to the moments. An offset shows in a turn, or against the prior that opens a run."""
+    chain, giving = fit.chain, Sensitivity(fit).giving(fit.eliminated(pinned=True))
+    if fit.up is None or not np.isfinite(moments := giving.moments).all():
+        return 0 * without
+    misfit = likeliest(chain.group, moments)[1]
+    scale = max(scale, (misfit - likeliest(chain.group, without)[1]) / (2 * len(chain.tilts) - 2))
+    first = store.number_from(int(chain.poses[0]))
+    if first == store.run_of(first)[0] and (prior := up_by_prior(store, chain)):
+        across = level_axes(fit.rotations[0] @ prior[0])[:, :2].T
+        misses, spread = giving.of(np.pad(across, ((0, 0), (fit.points.size, 0))))
+        misses[:, -1] += across @ fit.up
+        both = moments + misses.T @ np.linalg.solve(spread + prior[1] * np.eye(2), misses)
+        if likeliest(chain.group, both)[1] - misfit < scale * gate(2):  # Or else the prior is false.
+            moments = both
+    return (moments - without) / scale
+
+
+def _best_gap(fit: Fit, giving: Giving, scale: float) -> Gap | None:
+    """With every error free, so that only the camera gives the scale."""
+    (count, dim), likely = fit.points.shape, likely_errors(fit.chain.group)
+    if count < 2:
+        return None
+    one, other = np.triu_indices(count, 1)
+    lengths = np.linalg.norm(gaps := fit.points[one] - fit.points[other], axis=1)
+    moves, spread = giving.of(np.eye(fit.points.size))
+    of_errors = np.linalg.inv(giving.moments[:-1, :-1] + scale * np.diag(likely**-2))
+    points = fit.points + (moves @ np.append(-of_errors @ giving.moments[:-1, -1], 1)).reshape(count, dim)
+    blocks = (spread + moves[:, :-1] @ of_errors @ moves[:, :-1].T).reshape(count, dim, count, dim)
+    of_gaps = blocks[one, :, one] + blocks[other, :, other] - 2 * blocks[one, :, other]
+    squares = scale * np.einsum("ni,nij,nj->n", gaps, of_gaps, gaps)
+    if not squares[at := int((lengths**4 / np.maximum(squares, TINY)).argmax())] > 0:
+        return None
+    tags, length_m = fit.chain.landmarks, float(np.linalg.norm(points[one[at]] - points[other[at]]))
+    return (int(tags[one[at]]), int(tags[other[at]])), length_m, float(squares[at] / lengths[at] ** 2)
+
+
+def _weighed(fit: Fit) -> tuple[Fit, Giving, float, Floats]:
+    """Tries ever larger variances of the steps, until the marginal likelihood clearly falls.
+
+    Returns the fit at the best, with the variance that all its measurements then share; and each one's gain.
+    """
     chain, costs, found = fit.chain, list[float](), []
     dof, count = chain.group.dof, max(chain.redundancy, 1)
-    for variance in _VARIANCES.tolist():
-        loose = replace(fit, chain=_loosened(chain, variance)) if costs else fit
-        elimination = loose.eliminated(pinned=True)
-        _, misfit, volume = _best(chain.group, moments := Sensitivity(loose).moments(elimination))
+    for variance in VARIANCES.tolist():
+        loose = replace(fit, chain=loosened(chain, variance)) if costs else fit
+        giving = Sensitivity(loose).giving(elimination := loose.eliminated(pinned=True))
+        _, misfit, volume = likeliest(chain.group, moments := giving.moments)
         pivots = np.append(np.einsum("nii->ni", elimination.tops[..., :dof]), elimination.triangle.diagonal())
-        if moments[-1, -1] < misfit + (volume := volume - np.log(_ANY_ODDS)):
+        if moments[-1, -1] < misfit + (volume := volume - np.log(ANY_ODDS)):
             misfit, volume = moments[-1, -1], 0.0
         volume += 2 * np.log(np.abs(pivots[:-1])).sum() + len(chain.steps) * dof * np.log(variance)
         scale = max(misfit / count, 1.0)  # What all measurements share is the belief's `noise_scale`.
         costs.append(misfit / scale + count * np.log(scale) + volume)
-        found.append(moments / scale)
+        found.append((loose, giving, scale))
         if not costs[-1] <= min(costs) + 2:
             break
-    beyond = costs[-1] + (costs[-1] - costs[-2]) * np.arange(1, len(_VARIANCES) - len(costs) + 1)
-    return _Shown(found[int(np.argmin(costs))], costs[0] - np.append(costs, beyond))
-
-
-def _best(group: Group, moments: Floats) -> tuple[Floats, float, float]:
-    """The likeliest errors, the χ² that they leave, and what their freedom costs."""
-    likely = likely_errors(group)
-    information = np.eye(len(likely)) + moments[:-1, :-1] * np.outer(likely, likely)
-    errors = -likely * np.linalg.solve(information, likely * moments[:-1, -1])
-    return errors, moments[-1, -1] + errors @ moments[:-1, -1], np.linalg.slogdet(information)[1]
-
-
-def _loosened(chain: Chain, of_steps: float, of_sightings: float = 1.0) -> Chain:
-    """With so many times the variances."""
-    steps, seen = chain.steps, chain.sightings
-    return replace(
-        chain,
-        steps=replace(steps, roots=steps.roots / of_steps**0.5),
-        sightings=replace(seen, roots=seen.roots / of_sightings**0.5),
-    )
+    beyond = costs[-1] + (costs[-1] - costs[-2]) * np.arange(1, len(VARIANCES) - len(costs) + 1)
+    return *found[int(np.argmin(costs))], costs[0] - np.append(costs, beyond)

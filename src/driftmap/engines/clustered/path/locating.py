@@ -4,7 +4,9 @@ from itertools import permutations
 
 import numpy as np
 
+from driftmap.engines.clustered.chain.sensitivity import covering_spreads
 from driftmap.engines.clustered.chain.window import Window, grown
+from driftmap.engines.clustered.path.calibrating import calibration_at
 from driftmap.engines.clustered.path.issued import Issued, among
 from driftmap.engines.clustered.path.segments import Segments
 from driftmap.engines.clustered.path.store import Store
@@ -66,7 +68,8 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
             break
     said = said._replace(seen=(*seen[order[:count]].tolist(),))
     said = said._replace(offset=tuple(np.rint(offsets[0] / wire.STEP_M).astype(int).tolist()))
-    return _with_noise(window, said, stated[0], left_out)
+    spread = covering_spreads(window, calibration_at(store, issued, number, number))[-1]
+    return _with_noise(window, said, stated[0], left_out, spread)
 
 
 def _nudged(window: Window, pose: Floats) -> tuple[Floats, Floats]:
@@ -107,13 +110,15 @@ def _with_gains(window: Window, said: Whereabouts, places: Floats, stated: Float
     return said._replace(gains=tuple(np.rint(gains / wire.GAIN_STEP).astype(int).ravel().tolist()))
 
 
-def _with_noise(window: Window, said: Whereabouts, stated: Floats, left_out: Floats) -> Whereabouts:
+def _with_noise(
+    window: Window, said: Whereabouts, stated: Floats, left_out: Floats, spread: Floats
+) -> Whereabouts:
     """In the pose's tangent, and rounded outwards."""
     group, levers = window.group, wire.levers_of(window.group)
     errors = np.vstack([left_out * (1 + 1 / SHARE) ** 0.5, np.eye(group.dof) * wire.STEP_M / 2])
     here, there = (pose_from_flat(group, flat / levers) for flat in (stated, stated + _NUDGE * errors))
     errors = group.difference(here, there) / _NUDGE
-    root = np.linalg.cholesky(window.spreads[-1] + errors.T @ errors) * levers[:, None]
+    root = np.linalg.cholesky(spread + errors.T @ errors) * levers[:, None]
     skews = np.rint((root / root.diagonal()).T[above_diagonal(group.dof)] / wire.SKEW_STEP)
     said = said._replace(skews=tuple(skews.astype(int).tolist()))
     columns = np.linalg.solve(wire.root_of((0,) * group.dof, said.skews), root)

@@ -13,7 +13,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain import kernels
 from driftmap.engines.clustered.chain.chain import Chain
-from driftmap.engines.clustered.chain.sensitivity import Sensitivity
+from driftmap.engines.clustered.chain.sensitivity import covering_spreads
 from driftmap.engines.clustered.chain.window import Window, grown
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import stretches
@@ -153,11 +153,8 @@ class Segments:
 
     def covering(self, linear: Linear, number: int) -> Linear:
         """With spreads that cover what the calibration at that pose does to each, given the variables."""
-        known, window = calibration_at(self.store, self.issued, number), linear.window
-        if known.is_sound:
-            return linear
-        shifts = Sensitivity(window.settled.fit).shifts(window.given, known.errors)[..., None]
-        return linear._replace(spreads=known.variance * linear.spreads + shifts @ shifts.mT)
+        known = calibration_at(self.store, self.issued, number)
+        return linear._replace(spreads=covering_spreads(linear.window, known))
 
     def window(self, first: int, last: int) -> tuple[int, Window]:
         """Around a segment, and the number of its first pose."""

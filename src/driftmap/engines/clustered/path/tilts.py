@@ -103,7 +103,7 @@ def _tested(store: Store, issued: Issued, screened: Screened, own: Tilts) -> _Te
     agree = readings.agreeing(is_sound, is_open)
     is_contested = bool(agree.sum() < FEWEST)
     if not is_contested and is_sound.sum() < FEWEST:
-        prior = _up_by_prior(store, chain) if start + a == store.run_of(first)[0] else None
+        prior = up_by_prior(store, chain) if start + a == store.run_of(first)[0] else None
         is_split = bool(agree.sum() < _MAJORITY * is_open.sum())
         is_contested = readings.differ_from(agree, *prior) if prior else is_split
     return _Test(
@@ -111,7 +111,7 @@ def _tested(store: Store, issued: Issued, screened: Screened, own: Tilts) -> _Te
     )
 
 
-def _up_by_prior(store: Store, chain: Chain) -> tuple[Floats, float] | None:
+def up_by_prior(store: Store, chain: Chain) -> tuple[Floats, float] | None:
     """In the frame of the pose that opens the chain's run, and its largest variance."""
     if not (prior := store.opening_prior(chain)):
         return None

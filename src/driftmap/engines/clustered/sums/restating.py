@@ -84,9 +84,8 @@ def _table_of(message: Gaussian) -> WholeTable:
     pairs = np.column_stack(np.triu_indices(len(rows)))
     entries = definite(inverse.T @ message.information @ inverse)[tuple(pairs.T)]
     bias = 0 * vector if message.bias is None else inverse.T @ message.bias
-    flaws = np.column_stack(
-        [bias, np.outer(entries[np.equal(*pairs.T)], [message.excess, message.is_biased])]
-    )
+    excess = 0 * vector if message.excess is None else (inverse * (message.excess @ inverse)).sum(axis=0)
+    flaws = np.column_stack([bias, excess, entries[np.equal(*pairs.T)] * message.is_biased])
     coarseness = np.full(len(rows), UNROUNDED)
     return WholeTable(message.landmarks, rows, value, vector, coarseness, pairs, entries, flaws)
 

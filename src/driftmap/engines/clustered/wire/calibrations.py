@@ -2,25 +2,54 @@
 
 import numpy as np
 
-from driftmap.gaussian.calibration import Calibration, likely_errors
+from driftmap.engines.clustered.wire import bits
+from driftmap.gaussian.calibration import TILT, Calibration, Camera, likely_errors
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats, Ints
 
 _ERROR_STEPS, _SLOPE_STEPS = 256, 16  # In a likely error, and in the sigma by which one moves a factor.
-_LIKELY = {len(likely): likely for likely in map(likely_errors, GROUPS.values())}
+_GROUPS = {len(likely_errors(group)): group for group in GROUPS.values()}
+_FELT = 0.05  # Of a factor's variance in any direction. Less unstated noise is not written.
+_CAMERA_STEPS = 10_000
 
 
-def write(calibration: Calibration, slopes: Floats | None) -> list[Ints]:
+def write(
+    calibration: Calibration, slopes: Floats | None = None, of_steps: Floats | None = None
+) -> list[Ints]:
     errors, yaw_sigma, variance, is_sure = calibration
-    likely = _LIKELY[len(errors)]
-    head = np.append(errors / likely * _ERROR_STEPS, [-2 * np.log2(yaw_sigma), variance - 1, is_sure])
-    steps = np.empty(0) if slopes is None else slopes * likely * _SLOPE_STEPS
-    return [np.rint(column).astype(np.int64) for column in (head, steps)]
+    likely = likely_errors(group := _GROUPS[len(errors)])
+    has_tilts = slopes is not None and bool(slopes[:, TILT[group.dim]].any())
+    flags = is_sure + 2 * has_tilts
+    moves = np.empty(0) if slopes is None else (slopes * likely)[:, _stated(group, has_tilts)]
+    if variance > 1 and of_steps is not None:
+        values, axes = np.linalg.eigh((variance - 1) * of_steps)
+        shakes = axes[:, is_felt := values > _FELT] * values[is_felt] ** 0.5
+        moves, flags = np.hstack([moves, shakes]), flags + 4 * (1 + shakes.shape[1])
+    head = np.append(errors / likely * _ERROR_STEPS, [-2 * np.log2(yaw_sigma), variance - 1, flags])
+    return [np.rint(column).astype(np.int64) for column in (head, moves * _SLOPE_STEPS)]
 
 
-def read(group: Group, head: Ints, steps: Ints) -> tuple[Calibration, Floats | None]:
-    likely, (known, excess, is_sure) = likely_errors(group), head[-3:].tolist()
+def read(group: Group, head: Ints, steps: Ints) -> tuple[Calibration, Floats | None, Floats | None]:
+    """With the slopes, and a factor's `shakes`."""
+    likely, (known, excess, flags) = likely_errors(group), head[-3:].tolist()
     calibration = Calibration(
-        head[:-3] * likely / _ERROR_STEPS, 2 ** (-known / 2), excess + 1.0, bool(is_sure)
+        head[:-3] * likely / _ERROR_STEPS, 2 ** (-known / 2), excess + 1.0, bool(flags & 1)
     )
-    return calibration, steps.reshape(-1, len(likely)) / likely / _SLOPE_STEPS if len(steps) else None
+    if not len(steps):
+        return calibration, None, None
+    stated, count = _stated(group, bool(flags & 2)), flags // 4 - 1
+    moves, shakes = np.hsplit(steps.reshape(-1, len(stated) + max(count, 0)) / _SLOPE_STEPS, [len(stated)])
+    return calibration, moves @ np.diag(1 / likely)[stated], None if count < 0 else shakes / excess**0.5
+
+
+def camera_bytes(camera: Camera) -> bytes:
+    return bits.pack(np.rint(np.multiply(camera, _CAMERA_STEPS))) if any(camera) else b""
+
+
+def camera_in(body: bytes) -> Camera:
+    return Camera(*(bits.unpack(body)[0] / _CAMERA_STEPS).tolist())
+
+
+def _stated(group: Group, has_tilts: bool) -> Ints:
+    """The errors whose slopes are written."""
+    return np.delete(np.arange(len(likely_errors(group))), slice(0) if has_tilts else TILT[group.dim])

@@ -43,6 +43,7 @@ class Expansion:
     trusted: bool
     has_up: bool = False  # Then that follows the points.
     slopes: Floats | None = field(default=None, kw_only=True)  # Of the target, for each error of calibration.
+    of_steps: Floats | None = field(default=None, kw_only=True)  # Their part of its variance, if not all.
 
 
 @dataclass(frozen=True, eq=False)
@@ -71,7 +72,7 @@ def draft(piece: Piece) -> Draft:
         rounding.gaps(cover.rejected - seq),
     ]
     if piece.calibration:
-        columns += calibrations.write(piece.calibration, factor.slopes if factor else None)
+        columns += calibrations.write(piece.calibration, *(factor.slopes, factor.of_steps) if factor else ())
     if factor:
         exponents, diagonal, rest = factor.root
         size = len(diagonal)
@@ -108,11 +109,11 @@ def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> 
     ticks, head, ranges, rejected, *columns = bits.unpack(body)
     (_, seq, flags), taken_s = head[:3].tolist(), int(ticks[0]) / rounding.TICKS_PER_S
     has_factor, skipped = flags & 1, flags & 2
-    calibration, slopes = calibrations.read(group, *columns[:2]) if skipped else (None, None)
+    calibration, slopes, shakes = calibrations.read(group, *columns[:2]) if skipped else (None, None, None)
     columns = columns[skipped:]
     newest_s = taken_s if has_factor and len(ranges) else -np.inf  # A factor may only bring a pose.
     cover = Cover(seq + ranges.cumsum().reshape(-1, 2), seq + rejected.cumsum(), newest_s)
-    claim = _claim(group, owner, first, last, columns, calibration, slopes) if has_factor else None
+    claim = _claim(group, owner, first, last, columns, calibration, slopes, shakes) if has_factor else None
     measured = singles.read(group, columns[_FACTOR_COLUMNS * has_factor :], seq, first)
     unsure = (first - int(head[4]) + 1, first - 1) if len(head) > 4 else None
     said = [Statement(claim, cover, unsure=unsure)] * bool(claim or len(ranges)) + [
@@ -139,6 +140,7 @@ def _claim(
     columns: list[Ints],
     calibration: Calibration | None,
     slopes: Floats | None,
+    shakes: Floats | None,
 ) -> Claim:
     head, noise, landmarks, shape, exponents, diagonal, rest, target, curve, cubic = columns[:_FACTOR_COLUMNS]
     (back, grid, flags), (misfit, redundancy) = head.tolist(), noise.tolist()
@@ -159,6 +161,7 @@ def _claim(
         cubic=np.tensordot(root.T, twisted, 1) if len(root) else None,
         up=points[-1] if has_up else None,
         offsets=None if slopes is None else np.linalg.solve(root, slopes),
+        shakes=shakes,
     )
     name = owner, int(Subject.PIECE), first, last
     return Claim(

@@ -128,7 +128,7 @@ def in_one_place(chain: Chain, place: int) -> Chain:
 
 def _by_bias(fit: Fit) -> float:
     """The χ² that likely errors of calibration explain."""
-    moments = Sensitivity(fit).moments(fit.eliminated(pinned=True))
+    moments = Sensitivity(fit).giving(fit.eliminated(pinned=True)).moments
     information = moments[:-1, :-1] + np.diag(likely_errors(fit.chain.group) ** -2)
     return float(moments[-1, :-1] @ np.linalg.solve(information, moments[-1, :-1]))
 

@@ -1,0 +1,74 @@
+"""What a robot has found of its camera, which its terms could not know when they were summed.
+
+Its own log shows only that camera and wheels disagree, and its terms blame the wheels. If its camera then
+puts two tags further apart than the map does, by peers or surveys, it is the tag size that is wrong. A lag
+shows only at a change of speed. Both are published, so that they count for all its path, before and after.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+
+import numpy as np
+
+from driftmap.engines.clustered.evidence.evidence import Choice
+from driftmap.engines.clustered.path.calibration_pool import Pool
+from driftmap.engines.clustered.path.store import Store
+from driftmap.gaussian.calibration import LAG, WHEELS, Camera, Stretch
+from driftmap.model.beliefs import SensorError
+from driftmap.outliers.belief import Belief
+
+_SURE_SIGMAS = 4.5
+_NEWS = 0.25  # Of an error. A smaller change in it is not published.
+
+
+def camera_of(pool: Pool, belief: Belief, said: Camera) -> Camera:
+    """As it has `said`, unless there is news."""
+    known, (stretch, lag) = pool.calibration, said
+    if known.is_sure and _blames_camera(pool, belief):
+        stretch = _revised(stretch, round(float(-known.errors[WHEELS]), 4))
+    if known.is_sure and known.errors[LAG]:
+        lag = _revised(lag, round(float(known.errors[LAG]), 4))
+    elif lag and pool.bounds(0 * known.errors)[LAG] < abs(lag) / 2:
+        lag = 0.0
+    return Camera(stretch, lag)
+
+
+def report_of(pool: Pool, store: Store, camera: Camera) -> dict[str, SensorError]:
+    """Empty until the robot's newest run has a step."""
+    if not store.blocks or store.run_of(store.newest)[0] == store.newest:
+        return {}
+    root = store.chain(store.newest - 1, store.newest).steps.roots[0]
+    return pool.report(1 / np.abs(root.diagonal()[store.group.dim :]), camera.lag)
+
+
+def stretches_in(choice: Choice, cameras: Mapping[int, Camera]) -> list[Stretch]:
+    if not (wrong := {robot: each.stretch for robot, each in sorted(cameras.items()) if each.stretch}):
+        return []
+    totals, own = Counter[tuple[int, ...]](), {robot: Counter[tuple[int, ...]]() for robot in wrong}
+    for _, account, claims, _ in choice.parts:
+        for name in (claim.name for claim in claims if claim.table):
+            robots, firsts, lasts = account.ranges.T
+            totals[name] += int((sizes := lasts - firsts + 1).sum())
+            for robot in wrong:
+                own[robot][name] += int(sizes[robots == robot].sum())
+    return [Stretch(x, wrong[x], {name: n / totals[name] for name, n in own[x].items() if n}) for x in wrong]
+
+
+def _revised(said: float, found: float) -> float:
+    return found if abs(found - said) > _NEWS * abs(found) else said
+
+
+def _blames_camera(pool: Pool, belief: Belief) -> bool:
+    """Whether its gaps are off the map's as its camera is off its wheels: all together, or any one.
+
+    The map has followed it part of the way, except to a disputed tag. That may also have moved.
+    """
+    stretch, scores, weights = -pool.calibration.errors[WHEELS], [], []
+    for tags, length_m, variance in pool.gaps if pool.shows(WHEELS) else ():
+        if believed := belief.gap(*tags):
+            sigma_m = np.copysign((variance + believed[1]) ** 0.5, stretch)
+            score, whole = (length_m - believed[0]) / sigma_m, stretch * length_m / sigma_m
+            if belief.disputed.isdisjoint(tags) or whole / 2 < score < 2 * whole:
+                scores.append(score)
+                weights.append(whole)
+    return bool(scores) and max(np.dot(scores, weights) / np.linalg.norm(weights), *scores) > _SURE_SIGMAS
