@@ -24,6 +24,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a prior or step whose one witness is a tag, or a lone sighting over 10 m from its tag | move the robot, and all that it alone saw, until that witness fits. The claims are the same, and the prior is false where before the tag had moved or the id was junk. Those happen daily, and a cover for each would blur a sound map by up to the mine's length. The tag is `disputed` or the sighting rejected, and `protection_m` is null (`tests/outliers/test_silent_losses.py`) |
 | two false surveys, of which nothing else checks one | without the witness that they drive out, the data are those of a mine in which that one is true, and which has no more mistakes. Every tag is within its `protection_m` (the same file) |
 | a lone wrong id in a file whose tracks have tails as long | it is, to the byte, the file in which that sighting is one more of those, and whose user wants its optimum. A note names the line and `sightings=judged` (`tests/formats/test_lone_wrong_ids.py`) |
+| a misread id that release 0.3.0 has summed, while nobody surveys or passes the real tag | hang a small mark with that id at its host's spot, and let the camera read it in those three looks. Every log and sum is the same to the byte, and there the tag is real. Today's screening bets on the misreading unless one look has both ids, but a sum has no looks, so the same bet on sums would delete real marks from stored maps. The status names it under `lookalikes` (`tests/engines/clustered/release_0_3/test_misread_ids.py`) |
 | ranges alone from a straight or level path | the mirror image of the mine gives the same ranges. [The better fit is given](mirror-images.md), and error bars cover both |
 | a lift with nothing known beyond it | the data are those of a robot that parked out of sight of any tag, in a mine of one level ([false odometry](false-odometry.md)) |
 | a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk | a term or a long piece has a few numbers for each tag, and its lost measurements hundreds. `test_two_worlds_leave_survivors_the_same_map_...` builds two logs, with sensors three times as rough as usual, whose noise differs from one draw's by under two sigmas in all. They put every tag within 0.1 mm, and need the peer's pose over 2 mrad apart. [Where no answer would feel that](short-logs.md), nothing is lost. The status lists the rest as `left_out` |

@@ -29,5 +29,16 @@ It adds no judge: it puts the tag on the list of those in two places, which get 
 ## What is left
 
 - A move under 6 to 9 cm, by how the passes were summed, is not disputed. Other tags then move by under 3 mm, and poses beside it by up to a quarter of the move. At 4 cm a central test has a χ² of 33 for a gate of 27.6, and real cameras differ by as much between passes.
-- If a sum has only a glimpse of the tag, the next pass joins it, since a few far sightings can't show a move of 10 cm. When a later piece disputes the tag, the glimpse stays at the wrong place. That bent a tunnel of 60 m by up to 125 mm,
-  within its error bars, in moves of up to 16 cm, the largest tried. The cure would be to take that term out by its receipt and issue it again raw. That was not built, and it is an expected failure.
+
+## A glimpse that a sum has at the wrong place
+
+If a sum has only a glimpse of the tag, the next pass joins it, since a few far sightings can't show a move of 10 cm. When a later piece disputed the tag, the glimpse stayed at the wrong place. That bent a tunnel of 60 m by up to 125 mm.
+
+| option | outcome |
+| --- | --- |
+| add no term where the sum can't test it | on paper: every piece ends in a glimpse, so a glimpse of the *new* place could never be summed |
+| the owner issues that piece again, raw | on paper: it needs a living owner, and the belief would have to prefer the raw telling |
+| **its keepers flood the term's receipt, and each belief subtracts the term at the one place and adds it at the other** | bends of 68 to 96 mm became 0.1 to 2.3 mm, for either robot's glimpse, in 2D and 3D. That 2.3 is the worst of 23 runs with moves of 10 to 16 cm |
+
+One function tells keepers and beliefs which terms are misplaced: those that fit the other place better, with a robot's consecutive terms taken together. It looks only where the two places are under a metre apart.
+So a mine with no small move pays nothing. One with such a glimpse pays a receipt, and one more solve in each belief, and that sum is no longer merged with others.

@@ -9,6 +9,6 @@ With one such sighting, or if a robot had really passed the tag, the map was rig
 
 **Fix.** A survey that fails raises the same question. The summed sightings then become anonymous, and the survey places the tag. It needs no owner, so it works for a robot that is gone.
 
-**What stays open.** With no survey and no true sighting of that id, the false tag stays in the map until one comes. Its owner could tell from its log, but 0.3.0 kept no term by which to take it out.
+**What is left.** With no survey and no true sighting of that id, the false tag stays in the map until one comes. That is [a limit](../limits.md), and the status names the tag.
 
 **Test.** `tests/engines/clustered/release_0_3/test_misread_ids.py`.

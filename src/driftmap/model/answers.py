@@ -194,6 +194,7 @@ class Status(Heading, kw_only=True):
     noisy_robots: dict[int, float] = {}
     unsound: list[tuple[int, int, int]] = []
     distrusted: list[tuple[int, int, int]] = []
+    lookalikes: list[tuple[int, int]] = []
     left_out: list[tuple[int, int, int]] = []
     calibration: dict[str, SensorError] = {}
     tag_sizes: dict[int, float] = {}

@@ -11,15 +11,13 @@ import numpy as np
 
 from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import batches, ints
-from driftmap.gaussian.solver import solve
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry.group import times
 from driftmap.geometry.vertical import level_axes, tilt_of, tilt_residual
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.axles import NO_ROBOT
-from driftmap.outliers.gating.state import FINAL_STEPS
+from driftmap.outliers.extending import extended, solved_again
 from driftmap.outliers.inliers import IN, REJECTED, WAITING
 from driftmap.outliers.selection import Selection
 
@@ -46,7 +44,8 @@ def with_tilts(selection: Selection, doubtful: Collection[Claim]) -> Selection:
             standing[claims[at]] = IN if passes else REJECTED
             used += [factor] * bool(passes)
     selection = replace(selection, inliers=replace(inliers, standing=inliers.standing | standing))
-    return _solved_with(selection, used) if used else selection
+    made_up = [Claim((NO_ROBOT + 2, n), Kind.PIECE, factor) for n, factor in enumerate(used)]
+    return solved_again(selection, *extended(selection.solution.problem, made_up)) if used else selection
 
 
 def _pass(selection: Selection, factors: list[Factor], nodes: Ints) -> Bools:
@@ -100,33 +99,3 @@ def _of_broken_pieces(selection: Selection) -> Iterator[Factor]:
             yield Factor(
                 x.poses[0], (), x.pose_values[:0], (), x.landmark_values, root, np.zeros(2), up=axes[:, 2]
             )
-
-
-def _solved_with(selection: Selection, factors: list[Factor]) -> Selection:
-    """The new claims come last by name, and have no ends. Their spare nodes come before the real poses."""
-    old, inliers = selection.solution, selection.inliers
-    made_up = [Claim((NO_ROBOT + 2, n), Kind.PIECE, factor) for n, factor in enumerate(factors)]
-    problem, node = (
-        Problem(old.problem.group, old.problem.claims + made_up),
-        np.arange(old.problem.node_count),
-    )
-    node[len(old.problem.spare_plumbs) + 1 :] += len(made_up)
-    problem, seen = (
-        problem.rewired(node[old.problem.end_node], node[old.problem.keys.copies]),
-        old.problem.tables.seen,
-    )
-    problem.tables = old.problem.tables._replace(seen=3 * node[seen // 3] + seen % 3)
-    values, (frames, shown) = problem.blank_values(), np.full((2, problem.node_count), NOWHERE)
-    values[node] = inliers.values
-    frames[node], shown[node] = (np.append(node, NOWHERE)[x] for x in (old.lineariser.frames, inliers.frames))
-    inside = np.append(old.inside, np.ones(len(made_up), dtype=bool))
-    solution = solve(problem, values, inside, frames, max_steps=FINAL_STEPS)
-    values = solution.values.copy()
-    values[node] += inliers.values - old.values  # Hinges may have been moved.
-    return replace(
-        selection,
-        inliers=replace(inliers, keys=problem.keys, values=values, frames=shown),
-        solution=solution,
-        elsewhere=[(int(node[landmark]), point, sigma_m) for landmark, point, sigma_m in selection.elsewhere],
-        others=selection.others and selection.others.carried_to(solution, node),
-    )

@@ -37,7 +37,7 @@ MISREAD_M = 1.0  # No sighting that is further from a landmark is taken for a mi
 VOUCHING = 3  # Lone sightings that agree, and so count as a track.
 DISPUTING = 5  # So many must agree if they are out. Real sensors err alike for a few frames.
 TWINNING = 10  # And so many at another tag's spot, where all the misreadings of that tag agree.
-_FAINT = 1 / 8  # Of the information that a sum has on most of its landmarks. Less is no whole track.
+FAINT = 1 / 8  # Of the information that a sum has on most of its landmarks. Less is no whole track.
 _MOST_TRIED = 64  # Rejected sightings of one landmark, as its next place.
 
 
@@ -305,7 +305,7 @@ class Resolution:
             beside = np.isin(self.claim, self.claim[summed]) & self.by_piece
             hosts = ends.own_information(np.flatnonzero(beside & is_host)).sum()
             if ends.own_information(summed).sum() > max(
-                _FAINT * np.median(ends.information[beside]), hosts / 2
+                FAINT * np.median(ends.information[beside]), hosts / 2
             ):
                 return True
         theirs = np.flatnonzero(is_host & ~is_table)

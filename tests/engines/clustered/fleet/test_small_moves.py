@@ -75,11 +75,30 @@ def test_a_glimpse_that_was_summed_with_the_other_place_bends_the_map_within_its
     assert (gaps.mT @ np.linalg.solve(moved.covariances, gaps))[moved.ids != TAG].max() < 5.99
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a sum has one place for each tag, and no term is issued again for a dispute"
-)
 def test_a_glimpse_that_was_summed_with_the_other_place_bends_nothing(glimpsed):
     assert_unbent(*glimpsed, 0.01)
+
+
+@pytest.mark.parametrize(
+    ("dim", "pausing", "at_s", "dies"), [(2, 0, 11.0, True), (2, 1, 11.0, False), (3, 1, 11.6, False)]
+)
+def test_nor_does_one_of_the_new_place_or_in_space_or_whose_owner_has_died(dim, pausing, at_s, dies):
+    group, tables = GROUPS[dim], []
+    for name in TAG, 99:
+        logs = {x: with_prior(dim, drive(dim, 450, x, step_m=0.1, spacing_m=4.0)) for x in (0, 1)}
+        for m in logs[pausing]:
+            m.t += 70.0 * (m.t >= at_s)
+        for m in logs[1]:
+            m.t += 40.0
+            if isinstance(m, Sighting) and m.landmark == TAG:
+                point = group.cartesian(np.array(m.value)) + [0.06, 0.08, 0.0][:dim]
+                m.value, m.landmark = group.polar(point)[0].tolist(), name
+        (table := Table(logs)).run_until(logs[pausing][-1].t + 3.0)
+        if dies:
+            table.kill(pausing)
+        tables.append(table.rest())
+    tables[0].assert_exact()
+    assert_unbent(*(table.snapshot(1) for table in tables), 0.01)
 
 
 def test_a_trusted_sighting_stays_though_all_the_others_of_its_tag_disagree():

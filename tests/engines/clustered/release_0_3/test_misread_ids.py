@@ -18,7 +18,7 @@ from tests.engines.clustered.fleet.contact import assert_each_is_right
 from tests.engines.clustered.release_0_2.test_upgrade import Folder, Returning
 
 
-def upgraded(name, tmp_path, robots):
+def upgraded(name, tmp_path, robots, lookalikes=()):
     with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as packed:
         packed.extractall(tmp_path, filter="data")
     logs = {robot: list(read_log(tmp_path / str(robot))) for robot in (0, 1)}
@@ -27,6 +27,7 @@ def upgraded(name, tmp_path, robots):
         fleet = VirtualFleet(Returning(robots), "clustered", 0, disks.__next__)
         assert fleet.settle() is not None
         snapshots = list(map(fleet.snapshot, robots))
+        assert [fleet.status(robot).lookalikes for robot in robots] == [[*lookalikes]] * len(robots)
     assert_each_is_right(snapshots, logs)
     return snapshots
 
@@ -39,7 +40,11 @@ def test_a_survey_outweighs_a_few_summed_sightings_at_another_tags_spot(tmp_path
         assert not len(evidence.rejected) and set(evidence.anonymous[:, 3].tolist()) == {8}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is held speaks against that tag")
-def test_a_tag_that_only_summed_misreadings_place_is_left_out(tmp_path):
-    for snapshot in upgraded("misread_id_unsurveyed", tmp_path, (0, 1)):
-        assert 8 not in snapshot.landmarks.ids
+@pytest.mark.parametrize("robots", [(0, 1), (0,)], ids=["whole fleet", "owner gone"])
+def test_a_tag_that_only_summed_misreadings_place_is_named_as_a_lookalike(tmp_path, robots):
+    """A real mark at that spot, read three times in place of its host, leaves the same folders."""
+    for snapshot in upgraded("misread_id_unsurveyed", tmp_path, robots, [(8, 2)]):
+        tags = snapshot.landmarks
+        for tag, mean, covariance in zip(tags.ids.tolist(), tags.means, tags.covariances, strict=True):
+            gap = mean - tag_at(2, 2 if tag == 8 else tag)
+            assert gap @ np.linalg.solve(covariance, gap) < 4**2

@@ -7,18 +7,21 @@ left out after that, as when no copy of a doubled term is in reach, they flood t
 which can be believed without their sum.
 
 Nothing is flooded while the overlap costs nothing, or only what a robot in reach is about to issue again.
+A term is also flooded if its sum has it at the wrong one of a tag's two places.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Iterator, Sequence, Set
 from functools import cache
 from math import inf
 
 import numpy as np
 
 from driftmap.engines.clustered.evidence.evidence import choose
+from driftmap.engines.clustered.evidence.misplaced import Places
 from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.evidence.relics import Relics
+from driftmap.engines.clustered.issuing.second_places import SecondPlaces
 from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
 from driftmap.engines.clustered.sums.held import SIDES
 from driftmap.engines.clustered.sums.holdings import Holdings
@@ -58,15 +61,19 @@ class Receipts:
     def __init__(self, holdings: Holdings, raw: RawRecords, relics: Relics, kept: KeptTerms) -> None:
         self._holdings, self._raw, self._relics, self._kept = holdings, raw, relics, kept
         self._overlaps = Overlaps(holdings, raw, relics)
+        self._second_places, self._misplaced = SecondPlaces(holdings, kept), dict[bytes, int]()
         self._looked: object = None  # What there was at the last look.
         self._weighed: object = None
         self._due_s: dict[bytes, float] = {}
         self.wake_s = inf
 
-    def look(self) -> bool:
+    def look(self, places: Sequence[Places] | None = None) -> bool:
         """Whether anything is left out. Call it after a solve: only overlaps of sums are noticed sooner."""
         self._overlaps, self._weighed = Overlaps(self._holdings, self._raw, self._relics), None
-        return bool(self._overlaps.lacking.sizes)
+        if places is not None:
+            self._misplaced = dict(self._second_places.misplaced(places))
+        self._misplaced = {x: n for x, n in self._misplaced.items() if not self._holdings.has_receipt(x)}
+        return bool(self._overlaps.lacking.sizes or self._misplaced)
 
     def step(self, now_s: float, in_sync: bool, can_reissue: Callable[[int], bool]) -> list[bytes]:
         """`can_reissue` says whether an owner is in reach, with all that it has shared in its log."""
@@ -79,7 +86,7 @@ class Receipts:
             self.look()
         owners = {x for x, to_others in self._overlaps.at_a_cost.items() if to_others or not can_reissue(x)}
         if self._weighed != (weighed := (owners, self._kept.version if self._overlaps.lacking.sizes else 0)):
-            turns, self._weighed = dict(self._wanted(owners)), weighed
+            turns, self._weighed = self._misplaced | dict(self._wanted(owners)), weighed
             self._due_s = {x: min(self._due_s.get(x, inf), now_s + TURN_S * n) for x, n in turns.items()}
         due = [body for body, due_s in self._due_s.items() if now_s >= due_s]
         for body in due:

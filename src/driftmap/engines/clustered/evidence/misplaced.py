@@ -1,0 +1,124 @@
+"""Terms that a sum has at the wrong one of a tag's two places.
+
+A few far sightings can't show a small move, so their term is added to those of the other place. Once the tag
+is disputed, that bends the map. So the keepers of such a term flood its receipt, and every belief then gives
+it the place that it fits. Terms that follow each other along a path saw one track, and go together.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.evidence.evidence import Choice
+from driftmap.engines.clustered.sums.holdings import Side
+from driftmap.engines.clustered.sums.shape import SAME_PLACE_M, Shape
+from driftmap.gaussian import coordinates
+from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.table import Row, Table
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.belief import Belief
+from driftmap.outliers.reassigning import Reassignment
+
+_ROUNDING = 1.0  # In χ². A term that says next to nothing of the tag stays.
+
+
+class Places(NamedTuple):
+    """A tag that some sums have at one place, and that is at another close by."""
+
+    tag: int
+    other: int  # That variable's id.
+    hosts: dict[Side, Claim]
+    landmarks: Ints  # Of those sums.
+    points: Floats  # (2, landmarks, dim): with the tag at their place, and at the other.
+
+    def misplaced(self, terms: Iterable[Shape]) -> Iterator[list[Shape]]:
+        """The runs of those terms that fit the other place better."""
+        held = (x for x in terms if self.tag in x.informed and np.isin(x.landmarks, self.landmarks).all())
+        for run in _runs(held):
+            here, there = (sum(_chi2(x.table, self.landmarks, points) for x in run) for points in self.points)
+            if here - there > _ROUNDING:
+                yield run
+
+
+def places_in(choice: Choice, belief: Belief) -> list[Places]:
+    names, found = defaultdict[int, set[int]](set), list[Places]()
+    private = {claim.name: own for claim, own in belief.anonymous.items()}
+    for tag, name in (pair for own in private.values() for pair in own.items()):
+        names[tag] |= {tag, name}
+    hosts = defaultdict[tuple[int, int], dict[Side, Claim]](dict)
+    for side, _, claims, _ in choice.parts if names else ():
+        for claim in claims[::-1]:
+            if isinstance(side, tuple) and claim.table and claim not in belief.waiting:
+                for tag in np.intersect1d([*names], _landmarks_of(claim.table)).tolist():
+                    hosts[tag, private.get(claim.name, {}).get(tag, tag)][side] = claim
+    for (tag, here), own in sorted(hosts.items()):
+        if not (frame := belief.frame_of(here)):
+            continue
+        ids = np.unique(np.concatenate([_landmarks_of(x.table) for x in own.values() if x.table]))
+        ids = ids[belief.holds_in(ids, frame) | (ids == tag)]
+        for other in (x for x in sorted(names[tag] - {here}) if belief.frame_of(x) == frame):
+            points = np.stack([belief.landmarks(np.where(ids == tag, x, ids), frame) for x in (here, other)])
+            if np.linalg.norm(points[0] - points[1]) < SAME_PLACE_M:  # Further off, no term passes its test.
+                found.append(Places(tag, other, own, ids, points))
+    return found
+
+
+def reassignments(choice: Choice, places: Sequence[Places]) -> list[tuple[Ints, Reassignment]]:
+    """For the terms in use with a receipt, each after the rows of its seqs. A term is moved once at most."""
+    sums, found, moved = choice.holdings.sums, list[tuple[Ints, Reassignment]](), set[Shape]()
+    in_use = set(choice.sides) if places else set()
+    for each in places:
+        hosts = {
+            term.shape(term.term_side): host
+            for (name, side), host in each.hosts.items()
+            for term in sums[name].lifted[side]
+            if (term.name, term.term_side) in in_use
+        }
+        for run in each.misplaced([term for term in hosts if term not in moved]):
+            moved.update(run)
+            for term in run:
+                ranges = term.share.account.ranges
+                pins = [*_conditionals_on(choice, ranges)]
+                found.append((ranges, Reassignment(hosts[term], term.table, each.tag, each.other, pins)))
+    return found
+
+
+def _conditionals_on(choice: Choice, ranges: Ints) -> Iterator[Claim]:
+    for item in (item for item in choice.items if item.owner == ranges[0, 0] and item.needs):
+        needs = item.account.needs
+        if needs[:, 1].min() <= ranges[-1, 2] and ranges[0, 1] <= needs[:, 2].max():
+            yield from (claim for claim in item.claims if claim.kind is Kind.CONDITIONAL)
+
+
+def _runs(terms: Iterable[Shape]) -> list[list[Shape]]:
+    """A joint needs the pieces on both sides, so their spans overlap."""
+
+    def span(term: Shape) -> tuple[int, int, int]:
+        rows = np.vstack([term.share.account.ranges, term.share.account.needs])
+        seqs = rows[rows[:, 0] == rows[0, 0], 1:]
+        return int(rows[0, 0]), int(seqs.min()), int(seqs.max())
+
+    runs, end = list[list[Shape]](), (-1, 0)
+    for term in sorted(terms, key=span):
+        owner, first, last = span(term)
+        if (owner, first) > end:
+            runs.append([])
+        runs[-1].append(term)
+        end = max(end, (owner, last))
+    return runs
+
+
+def _landmarks_of(table: Table) -> Ints:
+    return table.rows[:, 1:][coordinates.named(table.rows)]
+
+
+def _chi2(table: Table, landmarks: Ints, points: Floats) -> float:
+    """But for a constant, and for what no shape shows."""
+    is_shape = (table.rows[:, 0] != Row.SEEN) & ~coordinates.is_vertical(table.rows)
+    rows, gaps = table.rows[is_shape], np.zeros(len(table.rows))
+    values = coordinates.linearised(rows, landmarks, points)[0]
+    gaps[is_shape] = coordinates.difference(rows, values, table.nominal[is_shape])
+    i, j = table.pairs.T
+    return float((2 - (i == j)) * table.information @ (gaps[i] * gaps[j]) - 2 * table.vector @ gaps)
