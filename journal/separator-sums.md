@@ -33,6 +33,7 @@ Its η reached the tags beyond by way of the joint, and it named only its own pi
 
 Each end now names the joint instead, if a sigma of force turns that joint by 0.07 mrad, which is the promotion rule's figure (`closures/needs.py`). A joint needs the path on both sides, so one seq still does, and no
 letter is longer. A list of all the window's terms would have broken the counts of closures, which go by needs. Promoting such closures would keep those beside a sealed joint raw for good.
+For 16 robots of `underfold` and 150 s, on three seeds, it made 1 or 2 more sums and 1 to 2% more bytes, and no more raw records. The CPU was within the noise.
 
 ## Forces follow the belief
 

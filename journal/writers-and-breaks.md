@@ -74,3 +74,5 @@ Bytes sent by 16 robots of `underfold` in 150 s of virtual time, on seeds 1 to 3
 | and with peers' names in closures' terms | 1,710, 1,855, 1,967 |
 
 The names add 0 to 30 B to the 11.7 kB of sums that one robot hears.
+
+Milestones were measured later, in the same way: 1,601, 1,642 and 1,832 kB became 1,599, 1,684 and 1,839. We reckon 5 B in a state, or 2% of a link at 400 robots.
