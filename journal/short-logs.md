@@ -14,7 +14,7 @@ tellings to be at fault. It was in none of them. Most were a rule that a robot w
 | two of 150 with many trusted closures: 16 and 9 lost | The shorter life's conditionals outranked the longer one's, which were dropped as useless while their term waited | Relic conditionals stay while any of their owner's path is held and unused |
 | 9201537: 14 mm | No second life at all. A tag hung from one sighting at 79 m. Eight closures turned its pose by 0.17 mrad, and a belief had their terms for 15 s before the conditional | A closure that would swing such a tag by 2.5 mm a sigma is promoted, so it comes with its pins |
 | 60426: 11 lost | The owner kept a copy itself. Waiting for its turn took back its word that its log was short, which cancelled every keeper's turn, for ever. I first blamed the loss of sync, and that patch changed nothing | it goes by its log |
-| 60444: a closure never joined | It was agreed, and waited for the peer's path, in a term that a sum overlapped but every belief preferred | any flooded term of the peer's counts |
+| 60444: a closure never joined | It was agreed, and waited for the peer's path, in a term that a sum overlapped but every belief preferred | any flooded term of the peer's counts, and since 81386 any displaced sum |
 | 9304177: its own prior left out | No fault of the old disk. In space, two sums shared three tags but no row over them, so the judge had them in two frames, and left out the conditional that spans both | the joint under a waiting conditional is added to its two tables |
 | 9104456: no newest pose | The log was one `start`, which has no dimension | [a limit](limits.md) |
 

@@ -3,6 +3,7 @@
 import pytest
 
 from driftmap.engines.clustered.sums import delivery, keeping
+from driftmap.virtual.aims import second_lives
 from tests.virtual.test_search import cases_in, require_no_violation
 
 CASES = {case.world.seed: case for case in cases_in("found_cases.json", "second_lives.json")}
@@ -67,6 +68,11 @@ def test_an_owner_with_a_short_log_floods_the_receipt_that_it_keeps_itself():
 
 def test_an_agreed_closure_does_not_wait_for_a_peers_path_that_only_the_choice_of_telling_brings():
     require_no_violation(CASES[60444])
+
+
+def test_nor_does_it_if_that_path_is_in_a_sum(monkeypatch):
+    monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
+    require_no_violation(second_lives(81386))
 
 
 def test_a_tight_closure_six_poses_from_the_end_of_an_old_disk_is_used():

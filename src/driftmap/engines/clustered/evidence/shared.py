@@ -6,6 +6,7 @@ from operator import is_
 
 import numpy as np
 
+from driftmap.engines.clustered.evidence.hanging import meets
 from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.evidence.relics import Relics
 from driftmap.engines.clustered.evidence.tellings import fullest
@@ -125,6 +126,12 @@ class Shared:
         """Its `ranges`, less those of terms that are in no sum or record yet."""
         terms = (item.account.ranges[:, 1:] for item in self._raw.terms.get(robot, ()))
         return merged(np.vstack([self._holdings.ranges(robot), self._raw.ranges(robot), *terms]))
+
+    def is_told(self, robot: int, seq: int) -> bool:
+        """Whether any telling has it, in use or not."""
+        sums = (self._holdings.sums[x].account(side) for x, side in self._holdings.displaced())
+        is_published = within(self.published(robot), np.array([seq]))[0]
+        return bool(is_published) or any(meets(account, [(robot, seq, seq)]) for account in sums)
 
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))

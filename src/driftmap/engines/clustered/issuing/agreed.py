@@ -69,7 +69,7 @@ class Agreed:
         return sum(term in self._hopeless or self._lacking(term) == {self._robot} for _, term in self._terms)
 
     def _lacking(self, term: Term) -> set[int]:
-        """A peer's term counts though it overlaps a sum, since a belief may prefer it."""
+        """A peer's term or sum counts though it overlaps a sum, since a belief may prefer it."""
         shared = self._shared
         unmet = ((x, seq) for x, seq in term.needs.tolist() if not shared.covers(x, [seq]))
-        return {x for x, seq in unmet if x == self._robot or not within(shared.published(x), np.array([seq]))}
+        return {x for x, seq in unmet if x == self._robot or not shared.is_told(x, seq)}
