@@ -57,4 +57,5 @@ With dense sightings, the wider doubt took spins of 20 and 30 cm from 4.6 and 5.
 | 9300711 | a robot set off by 6, 25 and 85 cm. The first two steps were in doubt, and the second "outran" the first, since summed path shows no pace | a doubtful step is no pace to compare with, beside summed path. Sparing such steps in screening failed, since the second is screened without the first |
 | `tilts` 5064 | a tag with two sightings moved by 87 cm, and seven true steps were rejected as an outage. Short tracks were tried only after the stretch had won | they are tried before |
 | `tilts` 5014 | it passed already | frozen |
+| 9300815 | of three poses, one covered a false prior, and one a last step that leapt by 34 cm with no sighting after it. That was a true change of direction, but a skid has the same data | the audit's median now leaves out such poses, if they are within twice that gap |
 | 9500431 | two terms shared two tags, so both were doubted, and the later term swung to a moved tag. But their joint ties them | a table that a joint ties is not doubted so |

@@ -4,18 +4,21 @@ from collections.abc import Collection, Iterator
 
 import numpy as np
 
+from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.residuals import gate, predictions, testable
-from driftmap.audit.solving.problem import pooled
+from driftmap.audit.solving.problem import MINE, pooled
 from driftmap.audit.solving.solution import Solution
 from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import ANCHORS, SIGHTINGS, Kind, Log, Table
-from driftmap.model.arrays import Bools, Floats
+from driftmap.model.arrays import Bools, Floats, Ints
 
 _SAMPLE = 60
 _ONE_PASS = 60  # Poses with sightings, between two sightings of a tag.
 _STRAINED = 25.0  # In χ²: five sigmas, of the drift that the priors and surveys show.
 _LEAST_REDUNDANCY = 1e-9
 _UNCHECKED, _UNLUCKY = 1e-6, 1e-5  # A redundancy; and how often a true slip fits worse.
+_LEAP_M = 0.25
+_MOST_SLIP = 2.0  # In lengths of the path that no tag spans.
 
 
 def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solution, drift: float) -> float:
@@ -33,6 +36,7 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
     if false_steps(logs, suspects):
         aside += [(kind, x) for kind, x in suspects.good_aside.items() if kind in (*ANCHORS, Kind.CLOSURE)]
     errors = [error for kind, table in aside for error in _errors(kind, table, solution)]
+    driven_m = float(np.linalg.norm(used.value[:, : solution.group.dim], axis=1).sum())
     used = used.where(np.linspace(0, len(used) - 1, min(_SAMPLE, len(used))).astype(np.int64))
     # Where all the noise is understated, a strain must stand out from the rest, or be half of it all.
     least = max(_STRAINED * drift**2, min(_STRAINED * solution.fit, solution.cost))
@@ -43,29 +47,45 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
         freed = axes @ (residual @ axes * (left > _LEAST_REDUNDANCY) / np.maximum(left, _LEAST_REDUNDANCY))
         errors += [np.linalg.solve(used.root[row], freed)] * bool(residual @ freed > least)
         is_unchecked[row] = left.min() < _UNCHECKED
-    errors += _slips(used.where(is_unchecked), suspects, solution) if is_unchecked.any() else ()
+    errors += _slips(used.where(is_unchecked), driven_m, suspects, solution) if is_unchecked.any() else ()
     dim = solution.group.dim
     across_m = float(np.linalg.norm(np.ptp(solution.state[1:, :dim], axis=0)))
     sways_m = (np.linalg.norm(x[:dim]) + min(float(np.linalg.norm(x[dim:])), 2.0) * across_m for x in errors)
     return float(max(sways_m, default=0.0))
 
 
-def _slips(steps: Table, suspects: Suspects, solution: Solution) -> Iterator[Floats]:
-    """The errors of the anchors that are set aside, and are off only along one of those steps."""
-    ends, dim = testable(Kind.ODOMETRY, steps, solution)[0], solution.group.dim
-    ways = solution.state[ends.b, :dim] - solution.state[ends.a, :dim]
+def _slips(steps: Table, driven_m: float, suspects: Suspects, solution: Solution) -> Iterator[Floats]:
+    """The errors of the anchors that are set aside, and that a shift of one of those steps would mend."""
+    levels, dim = Protection(solution, {Kind.ODOMETRY: steps}), solution.group.dim
     for kind, table in (*suspects.good_aside.items(), *suspects.false_aside.items()):
         for row, residual, predicted in predictions(kind, table, solution) if kind in ANCHORS else ():
-            axes = solution.group.rotation(table.value[row]) if kind is Kind.PRIOR else np.eye(dim)
-            moves, weight = (
-                ways @ axes @ table.root[row, :, :dim].T,
-                np.linalg.inv(np.eye(len(residual)) + predicted),
-            )
-            explained = (moves @ weight @ residual) ** 2 / (moves @ weight * moves).sum(axis=1).clip(1e-30)
-            if residual @ weight @ residual - explained.max() < gate(table, _UNLUCKY) * max(
-                solution.fit, 1.0
-            ):
-                yield np.linalg.solve(table.root[row], residual)
+            spread = np.linalg.inv(table.root[row])
+            error, covariance = spread @ residual, spread @ (np.eye(len(residual)) + predicted) @ spread.T
+            turned = error[dim:] @ np.linalg.solve(covariance[dim:, dim:], error[dim:])
+            is_shift = turned < gate(table, _UNLUCKY) * max(solution.fit, 1.0)
+            if is_shift and np.linalg.norm(error[:dim]) < _MOST_SLIP * driven_m:
+                variable = testable(kind, table.where(np.array([row])), solution)[0].b
+                yield from [error] * bool(np.isinf(levels.at(variable, MINE)).all())
+
+
+def sway_at_the_ends_m(log: Log, suspects: Suspects, solution: Solution, poses: Ints) -> Floats:
+    """By pose: how far a slip before the robot's first sighting, or after its last, may have moved it.
+
+    Only a prior there that is set aside shows the one, and only a step that leaps shows the other.
+    """
+    seen = np.concatenate([poses[:0], *(log.tables[kind].pose for kind in SIGHTINGS if kind in log.tables)])
+    sways_m, dim = np.zeros(len(poses)), solution.group.dim
+    if not len(seen) or not (steps := log.tables.get(Kind.ODOMETRY)):
+        return sways_m
+    for priors in filter(None, (x.get(Kind.PRIOR) for x in (suspects.good_aside, suspects.false_aside))):
+        errors = _errors(
+            Kind.PRIOR, priors.where((priors.robot == log.robot) & (priors.target < seen.min())), solution
+        )
+        sways_m[poses < seen.min()] += max((np.linalg.norm(x[:dim]) for x in errors), default=0.0)
+    changes_m = np.linalg.norm(np.diff(steps.value[:, :dim], axis=0), axis=1)
+    for at in np.flatnonzero((changes_m > _LEAP_M) & (steps.pose[1:] >= seen.max())).tolist():
+        sways_m = np.maximum(sways_m, changes_m[at] * (poses > steps.pose[at + 1]))
+    return sways_m
 
 
 def false_steps(logs: Collection[Log], suspects: Suspects) -> dict[Kind, Table]:

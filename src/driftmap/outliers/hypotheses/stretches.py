@@ -3,7 +3,7 @@
 A *stretch* is a piece with no landmarks, so that nothing has tested its steps. To the rest of the graph,
 doing without any one of them is the same as doing without all. A *stand* is a stretch that says that its
 robot stood still, as it does in a lift. Stands at one place are one mistake, since they share the lift.
-A *slip* only makes a stretch longer or shorter. Few false claims would fit that, or a lift's move upwards.
+A *slip* shifts a stretch's end, along it or to the side, by no more than wheels could in so short a way.
 """
 
 from collections.abc import Iterator
@@ -118,16 +118,14 @@ def roots_of(solution: Solution, stretches: Ints) -> Floats:
 
 
 def _slips(growth: Growth, stretches: Ints) -> Floats:
-    """By stretch, in its last pose's axes: the longest along its chord, and ahead at each of its ends."""
-    group, ends = growth.problem.group, growth.backbone.given.end_start[stretches]
-    value = growth.backbone.ends.value[ends]
-    lengths_m = np.linalg.norm(chords := group.inverse(value)[:, : group.dim], axis=1, keepdims=True)
-    ways = [chords, lengths_m * group.rotation(value)[:, 0], lengths_m * np.eye(group.dim)[0]]
-    return _MOST_SLIP * np.stack(ways, axis=2)
+    """By stretch: the longest along each axis."""
+    dim, ends = growth.problem.group.dim, growth.backbone.given.end_start[stretches]
+    lengths_m = np.linalg.norm(growth.backbone.ends.value[ends, :dim], axis=1)
+    return _MOST_SLIP * lengths_m[:, None, None] * np.eye(dim)
 
 
 def _mends(growth: Growth, stretches: Ints, ways: Floats, opposed: Ints) -> bool:
-    """Whether the opposed claims would all pass, if one stretch were off by up to a column of its `ways`."""
+    """Whether the opposed claims would all pass, if one stretch were off within the axes in its `ways`."""
     solution, dim = growth.state.solution, growth.problem.group.dim
     jacobian, residual = solution.whitened(spread(opposed, _NEIGHBOURS))
     effects = _effects(solution, jacobian, stretches)
@@ -135,8 +133,9 @@ def _mends(growth: Growth, stretches: Ints, ways: Floats, opposed: Ints) -> bool
         np.linalg.cholesky(np.eye(len(residual)) + solution.sigma.between(jacobian, jacobian))
     )
     moves, residual = whiten @ effects @ roots_of(solution, stretches)[:, :, :dim] @ ways, whiten @ residual
-    shares = np.clip(residual @ moves / np.maximum((moves**2).sum(axis=1), _NO_EFFECT**2), -1.0, 1.0)
-    left = ((residual[:, None] - shares[:, None] * moves) ** 2).sum(axis=1).min()
+    shares = np.linalg.pinv(moves) @ residual
+    shares /= np.maximum(np.linalg.norm(shares, axis=1, keepdims=True), 1.0)
+    left = ((residual - times(moves, shares)) ** 2).sum(axis=1).min()
     return bool(left < max(growth.scale, growth.drift) * gate(len(residual), _UNLUCKY))
 
 
@@ -303,9 +302,8 @@ class _Graph(NamedTuple):
         if (group := solution.problem.group).dim < 3 or not len(stands):
             return False
         ups = group.rotation(solution.values[solution.problem.anchor[stands]])[:, 2]
-        return _mends(
-            self.growth, stands, _DEEPEST_M * np.stack([ups, 0 * ups + [0, 0, 1]], axis=2), rival.opposed
-        )
+        ways = (_DEEPEST_M * x[..., None] for x in (ups, 0 * ups + [0, 0, 1]))
+        return any(_mends(self.growth, stands, x, rival.opposed) for x in ways)
 
     def _price(self, stands: Ints) -> float:
         solution = self.growth.state.solution
