@@ -34,7 +34,7 @@ A start already trusted its disk if most robots were in reach and none knew bett
 | most of the robots that the disk knew | A backup from before any meeting knows only itself, and is its own majority |
 | the old test of forgetting, which compares earlier lives' marks with the newest term | An old disk that has driven on alone has overtaken those marks. They are now compared with what the notes recalled at the start |
 | more than half of its peers, as at a start | Two of three robots are then no majority |
-| keep the kind of doubt in a note | Not built. A life that ends before it is vouched for leaves its backlog sealed for good |
+| let only the life that doubted end its doubt | Built first. On a machine with far too few cores, 40 robots' lives ended before they were vouched for, and left 443 sealed terms flooded. A note now keeps what each such life recalled |
 
 If the majority is wrong, a copy overlaps a longer version of its sum. [Receipts](receipts.md) then part the two, and a test shows that nothing is lost, with two of four robots dead.
 

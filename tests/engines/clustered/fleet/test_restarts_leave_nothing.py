@@ -75,23 +75,25 @@ def left_over(table):
     return sum(map(len, mapper._raw.terms.values())), raw_pieces(table, table.up[0]), odd
 
 
-@pytest.mark.parametrize("has_death", [False, True])
-def test_a_restart_out_of_range_leaves_nothing_once_the_fleet_has_vouched_for_the_disk(has_death):
+@pytest.mark.parametrize(("has_death", "lives"), [(False, 1), (True, 1), (True, 3)])
+def test_restarts_out_of_range_leave_nothing_once_the_fleet_has_vouched_for_the_disk(has_death, lives):
     table = Table(demo(2, **SMALL, duration_s=520) | {2: []})
     table.run_until(10.0)
     if has_death:
         table.kill(2)
     table.run_until(100.0)
     table.isolate(0)
-    table.reboot(0)
-    table.run_for(40.0)
+    for _ in range(lives):
+        table.reboot(0)
+        table.run_for(40.0)
     assert all(left_over(table)[:2])
     table.heal()
     table.rest().assert_exact()
     assert left_over(table) == (0, 0, 0)
 
 
-def test_a_disk_that_turns_out_old_keeps_its_backlog_sealed_however_far_it_has_driven_since():
+@pytest.mark.parametrize("lives", [1, 2])
+def test_a_disk_that_turns_out_old_keeps_its_backlog_sealed_however_far_it_has_driven_since(lives):
     table = Table(demo(2, **SMALL, duration_s=150) | {2: [], 3: []})
     table.run_until(30.0)
     backup = table.backup(0)
@@ -99,8 +101,9 @@ def test_a_disk_that_turns_out_old_keeps_its_backlog_sealed_however_far_it_has_d
     table.run_until(70.0)
     table.isolate(0)
     table.restore(0, backup)
-    table.restart(0)
-    table.run_for(40.0)
+    for _ in range(lives):
+        table.reboot(0)
+        table.run_for(40.0 / lives)
     table.heal()
     table.rest().assert_right()
     assert not table.engine(0)._mapper._backlog.is_vouched

@@ -11,22 +11,41 @@ A life that doubted its disk only for want of company ceases to, once most of th
 """
 
 from collections.abc import Mapping, Sequence
+from itertools import pairwise
 from math import inf
+
+import msgspec
 
 from driftmap.engines.clustered.schedule import FIRST_GAP_S
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.model.measurements import Measurement
 
-NOTE, FORGOTTEN_NOTE = b"backlog", b"forgotten"
+NOTE, FORGOTTEN_NOTE, UNVOUCHED_NOTE = b"backlog", b"forgotten", b"unvouched"
 _EVERY = 8  # Measurements whose times stand for their neighbours'.
 
 
+class _Unvouched(msgspec.Struct):
+    """The doubt that would end if the fleet vouched for the disk."""
+
+    after: int  # The last seq that stays in doubt in any case.
+    starts: list[tuple[int, int]]  # Each life since, with the last seq of any term that it recalled at first.
+
+    def recalls(self, addressed: Mapping[int, int]) -> bool:
+        """Whether each of those lives knew at its start how far the lives before it had got."""
+        limits = {life: seq for (life, _), (_, seq) in pairwise(self.starts)}
+        return all(seq <= limits.get(life, self.starts[0][1]) for life, seq in addressed.items())
+
+
 class Backlog:
-    def __init__(self, notes: Mapping[bytes, bytes], addressed: int) -> None:
+    def __init__(self, notes: Mapping[bytes, bytes], life: int, addressed: int) -> None:
         """The notes recall terms up to that seq."""
         self.last_seq = self._noted = int(notes.get(NOTE, b"-1"))  # Of those in doubt.
-        self._for_good: float = self.last_seq  # Of those that stay in doubt, whoever vouches for the disk.
-        self._recalled, self._is_belied, self._met = addressed, False, set[int]()
+        self._noted_unvouched = note = notes.get(UNVOUCHED_NOTE)
+        self._unvouched = (
+            msgspec.json.decode(note, type=_Unvouched) if note else _Unvouched(self.last_seq, [])
+        )
+        self._unvouched.starts.append((life, addressed))
+        self._is_belied, self._met = FORGOTTEN_NOTE in notes, set[int]()
         self.is_vouched = False  # Most robots have been met, and none knows more of it than its disk did.
         self._before_life = -1  # The last seq that is known to be older than this life.
         self._began_t = -inf  # This life began no earlier in the shift, by what robots in reach have said.
@@ -42,11 +61,11 @@ class Backlog:
 
     def seal(self, last_seq: int) -> None:
         """Records of another kind have the measurements up to that seq."""
-        self.last_seq, self._for_good = max(self.last_seq, last_seq), inf
+        self.last_seq = self._unvouched.after = max(self.last_seq, last_seq)
 
     def doubt(self) -> None:
         """The notes don't know of all that earlier lives have shared."""
-        self._is_in_doubt = self._has_forgotten = True
+        self._is_in_doubt = self._has_forgotten = self._is_belied = True
         self._stopped_t = None
 
     def step(self, age_s: float, inherited: int, company: Company, shift_s: float = -inf) -> None:
@@ -57,7 +76,7 @@ class Backlog:
         """
         if self._is_in_doubt is None:
             peers = (company.lives.keys() | company.hops.keys()) - {company.own[0]}
-            near, self._is_belied = peers & company.hops.keys(), inherited < 0
+            near, self._is_belied = peers & company.hops.keys(), self._is_belied or inherited < 0
             self._is_in_doubt = inherited < 0 or len(near) <= len(peers) / 2 or near.isdisjoint(company.known)
             self._stopped_t = shift_s if inherited < 0 and company.is_late and shift_s > age_s else None
         if self._stopped_t is not None and shift_s > self._stopped_t:
@@ -73,16 +92,15 @@ class Backlog:
         if self._has_forgotten or self._stopped_t is not None:
             self.last_seq = max(self.last_seq, self._last_measured)
 
-    def meet(self, company: Company, addressed: int) -> None:
-        """Once it has issued what is in doubt. Earlier lives are known to have addressed up to that seq."""
-        self._is_belied |= self._has_forgotten or addressed > self._recalled
+    def meet(self, company: Company, addressed: Mapping[int, int]) -> None:
+        """Once it has issued what is in doubt. Other lives are known to have addressed up to those seqs."""
+        self._is_belied |= not self._unvouched.recalls(addressed)
         if self._is_belied:
             self.is_vouched, self._is_in_doubt = False, self._is_in_doubt or self.is_vouched
         elif company.in_sync and not self.is_vouched:
             met = self._met = self._met | company.hops.keys()
             if 2 * len(met) > len(met | company.lives.keys()) and (met - {company.own[0]}) & company.known:
-                self.is_vouched, self._is_in_doubt = True, False
-                self.last_seq = int(min(self.last_seq, self._for_good))
+                self.is_vouched, self._is_in_doubt, self.last_seq = True, False, self._unvouched.after
 
     def notes(self, last_seq: int) -> dict[bytes, bytes | None]:
         """A piece that begins in doubt is in doubt to its end, which is now at that seq."""
@@ -94,4 +112,7 @@ class Backlog:
                 b"1" if self._has_forgotten else None,
                 self._has_forgotten,
             )
+        may_end = not self._is_belied and self.last_seq > self._unvouched.after
+        if (note := msgspec.json.encode(self._unvouched) if may_end else None) != self._noted_unvouched:
+            notes[UNVOUCHED_NOTE] = self._noted_unvouched = note
         return notes
