@@ -1,7 +1,15 @@
 """Misread ids are rejected inside terms. They must not keep the path around them raw."""
 
-from tests.engines.clustered.fleet.table import Table, demo
+import numpy as np
+from msgspec.structs import replace
+
+from driftmap.engines.clustered.path.screening import misreads
+from driftmap.model.measurements import Sighting
+from tests.engines.clustered.drives import chain_of, drive
+from tests.engines.clustered.fleet.table import Table, demo, renumbered
+from tests.engines.clustered.fleet.test_misreads import misread
 from tests.engines.clustered.fleet.test_retiring_path import raw_pieces
+from tests.engines.clustered.owner import Nowhere
 
 
 def test_a_few_misreadings_in_a_row_are_not_taken_for_a_twin_tag():
@@ -9,3 +17,29 @@ def test_a_few_misreadings_in_a_row_are_not_taken_for_a_twin_tag():
     table = Table(demo(2, 1, duration_s=150, **outliers, **{"mine.length_m": 80, "mine.tunnel_m": 40}))
     table.rest().assert_exact()
     assert not raw_pieces(table, 0)
+
+
+def rejected(log, known):
+    chain = chain_of(2, log)
+    looks_misread, may_be_true = misreads.misread(chain, known)
+    return chain.sightings.seqs[looks_misread & ~may_be_true].tolist()
+
+
+def test_one_that_noise_has_put_beside_its_tag_is_rejected_if_the_sums_have_that_id_elsewhere():
+    class Elsewhere(Nowhere):
+        def holds(self, landmarks):
+            return np.ones(len(landmarks), dtype=bool)
+
+    log = drive(2, 200)
+    seq = misread(log, 100, 1, 40, further_m=0.3)
+    assert rejected(log, misreads.Known()) == []
+    assert rejected(log, misreads.Known(Elsewhere())) == [seq]
+
+
+def test_one_with_the_id_of_a_close_neighbour_is_rejected_if_that_is_read_in_the_same_look():
+    log = drive(2, 200)
+    seen = (m for m in log if isinstance(m, Sighting) and m.landmark == 1)
+    neighbour = [replace(m, landmark=40, value=[m.value[0] + 0.7, m.value[1]]) for m in seen]
+    log = renumbered(sorted([*log, *neighbour], key=lambda m: m.t))
+    seq = misread(log, 100, 1, 40)
+    assert rejected(log, misreads.Known(marks={misreads._pair(1, 40)})) == [seq]

@@ -65,9 +65,17 @@ def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
     hosts = _hosts(np.ascontiguousarray(points), variances, looks, chain.tracks, glimpses(chain))
     out = hosts >= 0
     may_be_true = np.zeros_like(out)
-    at = np.flatnonzero(out := out & ~_beside(chain, hosts) if out.any() else out)
-    for alike in batches(chain.tracks[at] * len(chain.landmarks) + hosts[at]):
-        may_be_true[at[alike]] = _is_borne_out(chain, points, hosts, at[alike], known)
+    is_beside, at = _beside(chain, hosts) if out.any() else out, np.flatnonzero(out)
+    for rows in (at[alike] for alike in batches(chain.tracks[at] * len(chain.landmarks) + hosts[at])):
+        track = chain.tracks[rows[:1]]
+        if not is_beside[rows[0]]:
+            may_be_true[rows] = _is_borne_out(chain, points, hosts, rows, known)
+        elif (
+            chain.track_lengths[track[0]] == 1 and known.sums and known.sums.holds(chain.landmarks[track])[0]
+        ):
+            out[rows] = not _is_borne_out(chain, points, hosts, rows, known)  # Noise may have put it aside.
+        else:
+            out[rows] = False
     return out, may_be_true
 
 
@@ -85,8 +93,9 @@ def _is_borne_out(chain: Chain, points: Floats, hosts: Ints, rows: Ints, known: 
     """Whether there is other evidence of that id beside that tag, and none puts it elsewhere."""
     track, host = chain.tracks[rows[0]], hosts[rows[0]]
     distances = np.linalg.norm(points - points[rows[0]], axis=1)
-    own = distances[(chain.tracks == track) & (hosts < 0)]
-    if len(own) >= SHORTEST_TRACK and own.min() > OTHER_SPOT_M:
+    own = np.flatnonzero((chain.tracks == track) & (hosts < 0))
+    is_read_twice = np.isin(chain.seen_from[rows], chain.seen_from[own]).all()
+    if len(own) >= SHORTEST_TRACK and (is_read_twice or distances[own].min() > OTHER_SPOT_M):
         return False
     pair = chain.landmarks[[track, host]]
     if known.sums and known.sums.holds(pair[:1])[0]:
