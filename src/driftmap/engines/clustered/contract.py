@@ -1,6 +1,6 @@
 """What the engine's parts hand each other. `path`, `closures` and `sums` meet only through these."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Protocol
@@ -105,6 +105,10 @@ class Statement:
     with_end: tuple[float, ...] = ()  # If it is unsure: its noise's correlations with the log's last pose.
 
 
+# Whether the map has a landmark far from the point from which other landmarks have those offsets.
+RulesOut = Callable[[int, Ints, Floats], bool]
+
+
 class Surroundings(Protocol):
     """What the sums held now say about a few landmarks. It costs no solve of the map."""
 
@@ -116,6 +120,9 @@ class Surroundings(Protocol):
 
     def holds(self, landmarks: Ints) -> Bools:
         """Which of them any sum holds, wherever it is."""
+
+    def lead_to(self, landmark: int, others: Ints) -> Bools:
+        """From which of the others summed path leads to that one."""
 
 
 class Standing(Protocol):

@@ -77,6 +77,12 @@ class Atlas:
         ahead = np.linalg.norm(others[others @ (last - first) > 0], axis=1)
         return bool((ahead < 2 * np.linalg.norm(places - last, axis=1).max()).any())
 
+    def rules_out(self, landmark: int, others: Ints, offsets: Floats) -> bool:
+        """Whether each of the others that it has says that the landmark is not that far from it."""
+        own = self.around(np.array([landmark]), 0 * offsets[:1]) if len(others) else None
+        discs = [x for x in map(self.around, others[:, None], offsets[:, None]) if x] if own else []
+        return bool(own and len(discs) > 1 and min(map(own.gap_m, discs)) > 0)
+
     def around(self, landmarks: Ints, offsets: Floats) -> Disc | None:
         """A disc with the point from which those landmarks are that far, if any is in the mine's frame."""
         if not (is_known := np.isin(landmarks, self._ids)).any():

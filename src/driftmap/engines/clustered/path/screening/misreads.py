@@ -2,6 +2,8 @@
 
 They are found with no fit, so those that share an id can't pass for a track, or bend the fit that tests them.
 But a mark may really be beside a tag. If anything speaks for that and nothing against, the judge decides.
+
+A glimpse at no tag's spot goes to the judge too, unless all the ground between here and its tag is known.
 """
 
 from collections.abc import Container, Iterable, Iterator
@@ -14,7 +16,7 @@ from scipy.spatial.distance import cdist
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.steering import steered
-from driftmap.engines.clustered.contract import Surroundings
+from driftmap.engines.clustered.contract import RulesOut, Surroundings
 from driftmap.engines.clustered.path.screening.screening import (
     OTHER_SPOT_M,
     SHORTEST_TRACK,
@@ -40,6 +42,7 @@ class Known(NamedTuple):
 
     sums: Surroundings | None = None
     marks: Container[int] = ()  # See `marks_in`.
+    rules_out: RulesOut | None = None
 
 
 def marks_in(claims: Iterable[Claim]) -> Iterator[int]:
@@ -76,7 +79,24 @@ def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
             out[rows] = not _is_borne_out(chain, points, hosts, rows, known)  # Noise may have put it aside.
         else:
             out[rows] = False
+    for row in np.flatnonzero(glimpses(chain) & ~out).tolist():
+        out[row] = _is_elsewhere(chain, points, row, known)
     return out, may_be_true
+
+
+def _is_elsewhere(chain: Chain, points: Floats, row: int, known: Known) -> bool:
+    """Whether the map has that glimpse's tag far from those tracked around it.
+
+    Sums must lead from them to it. Otherwise a false prior or step may be what keeps the two apart.
+    """
+    ids = chain.sightings.landmarks
+    if not (known.rules_out and known.sums and known.sums.holds(ids[[row]])[0]):
+        return False
+    rows = np.flatnonzero(~glimpses(chain))
+    rows = rows[np.abs(rows - row).argsort(kind="stable")]
+    rows = rows[np.unique(ids[rows], return_index=True)[1]]
+    rows = rows[known.sums.lead_to(int(ids[row]), ids[rows])]
+    return known.rules_out(int(ids[row]), ids[rows], points[rows] - points[row])
 
 
 def _drifts(chain: Chain) -> Floats:
