@@ -19,6 +19,7 @@ from driftmap.outliers.structure.joining import may_be_misread
 ANCHOR = 6.0  # A prior or a survey.
 STEP = 5.7  # One that is in doubt. It ties with an anchor, and with a tag.
 TAG = 5.35  # It has moved, or a body has misread it. That is too common to put a prior in question.
+FEW_STRAYS = 4  # Failed lone sightings, far from their tags. Among more, two may well agree by chance.
 TRACK = 1.0  # Each further one of a tag in two places. It is one event, but no track that passes may go.
 CLOSURE, FOLLOWER = 3.5, 0.5  # The first of each `RUN` in a row, and each of the others.
 RUN_M = 10.0  # Closures between two paths are in a row if both their ends are this near.
@@ -66,6 +67,15 @@ def benefit(state: State, among: Ints, are_tested: Bools | bool) -> float:
     tags = tags[np.linalg.norm(gaps, axis=1) < IN_VIEW_M]
     tags = tags[~may_be_misread(state.backbone, tags, state.solution.values, state.frames)]
     return float(prices(state, tags).sum() * (ANCHOR / TAG - 1))
+
+
+def by_chance(state: State, among: Ints) -> float:
+    """How much of their prices those failed candidates may not be worth, against an anchor."""
+    if len(lone := np.flatnonzero(state.failed & state.candidates.sighting)) <= FEW_STRAYS:
+        return 0.0
+    gaps = np.subtract(*state.backbone.matched_points(state.solution.values, lone))
+    strays = lone[(np.linalg.norm(gaps, axis=1) > IN_VIEW_M) & (_alone(state)[lone] == TAG)]
+    return TAG / 2 * len(np.intersect1d(among, strays)) * (len(strays) > FEW_STRAYS)
 
 
 def _runs(state: State, closures: Ints) -> Ints:
