@@ -20,10 +20,12 @@ from driftmap.model.beliefs import Estimates
 from driftmap.model.measurements import Measurement, Odometry, Sighting
 
 GROSS = gate(1) / 2  # Of a squared gap over its variances' sum, which is about twice that along it.
+_RIDGE = 1e-9  # Beside an axis that is not measured, rounding leaves nothing of the others.
 _gate = cache(gate)
 
 
 def is_refuted(gaps: Floats, covariances: Floats) -> Floats:
+    covariances = covariances * (1 + _RIDGE * np.eye(gaps.shape[1]))
     chi2 = np.einsum("ni,ni->n", gaps, np.linalg.solve(covariances, gaps[..., None])[..., 0])
     return np.asarray(chi2 > _gate(gaps.shape[1]))
 

@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+from msgspec.json import encode
 from msgspec.structs import replace
 from scipy.linalg import eigvalsh
 
@@ -265,3 +266,15 @@ def test_anchors_that_agree_widen_nothing(dim):
         return np.array(table.pose(0).covariance)
 
     assert covariance_with(*surveys_at(14, dim), prior_at(14, dim)) == pytest.approx(covariance_with())
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_the_newest_pose_is_given_whatever_sigmas_are_stated(dim):
+    rng = np.random.default_rng(dim)
+    log = [prior_at(0, dim), *drive(dim, 8, reach_m=20), *surveys_at(1, dim), prior_at(0.35, dim)]
+    for _ in range(50):
+        scales = {type(m): rng.choice([1e-4, 1, 1, 1e9], len(m.sigma)) for m in log}
+        front = Table({0: []}).robot(0).front
+        for m in renumbered(log):
+            front.post(encode([replace(m, sigma=(m.sigma * scales[type(m)]).tolist())]), 0.0)
+            assert np.isfinite(front.pose(0.0, 0.0).covariance).all()
