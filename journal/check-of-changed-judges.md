@@ -117,6 +117,7 @@ Two real failures came to light, and each is an expected failure now.
 
 `newest.py` still leaves an unsettled robot's own pose unjudged if any prior or survey is rejected, and a peer's if its steps have a gap. That was 4 of 590 poses in 26 schedules.
 An earlier solve may rightly be tighter there, but the rule also hides a false prior that is believed until the next solve, so that row stays open.
+These skips, and the one beside a conflict, have [since been removed](where-is-everyone.md#what-contradicts-the-last-solve), and 9102842 is [mended](protection-levels.md#the-three-causes).
 
 Every other changed test is as strict or stricter. Four have a new input or outcome (`test_settled`, `test_promoted_closures`, the promotion in `test_closures`, and "slow" in `test_false_steps`), and each old input is now held to the better outcome.
 The new expected failures in `test_second_lives.py` are not strict, so nothing will say when they pass.

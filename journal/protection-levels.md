@@ -54,6 +54,20 @@ With no slack, 15 are under the audit's and 118 are over 1.5 times it. With toda
 
 So adding a margin on the robot alone mends neither side. It would take sums whose information is the batch's to a part in a thousand, and an old disk that knew what it had lost.
 
+### The three causes
+
+I set the robot's move under each anchor beside the batch's, in six failing schedules. Eight more bits in the sums, the conditionals or both changed nothing in the two where I tried them.
+
+| schedules | robot without its margin, batch | cause | state |
+| --- | --- | --- | --- |
+| 60311, 80154 (`second-lives`), 9102842 | 1.5, 2.9 mm; 1.5, 3.5; 35, 24 | An old disk leaves out the poses that its lost measurements would move, but looked for them only back to the last raw step or pin. Poses before that had up to 1.8 times the batch's sigma | **fixed**. These were the only ones that were too small by over 1 mm |
+| 80130 (`second-lives`) | 4.4, 2.7 mm | A closure joins the pose asked about to one five steps from a peer's prior. It is a force, and so has no stiffness in the belief. The batch without such closures gives 4.4 too | open |
+| 9102761, 9400011 | 11.8, 6.1 mm; 1.0, 0.07 | The tags' joint sigmas are up to 0.6% from the batch's, either way, however fine the rounding. What is left is that a term is linearised once, at its own fit | open |
+
+A level is about five sigmas times a correlation, so the last two leave it unknown by up to a tenth of a sigma. They have been seen over a millimetre only on the cautious side, but nothing makes that so.
+Of 13,061 levels in 85 fresh schedules, the lowest was 0.027 mm under the batch's, and the highest 0.55 mm over 1.5 times it.
+I tried to build two worlds that differ only in the sigma of a closure with no force. Every closure that moved a level by over 0.3 mm was promoted, so that proves no limit.
+
 ## What it costs
 
 Nothing is computed until a planner asks. `python -m benchmarks.protection` has 7,500 tags and 900 anchors: a belief takes 115 ms, its first level 4.6 ms, and then 1, 24 and 200 tags take 2.2, 11 and 80 ms.

@@ -28,6 +28,34 @@ first of its tag in the stretch, by odometry, and a gross gap widens the pose. A
 So the 5 ms are missed. The tail is probably the wait for the interpreter, which the solving thread takes whenever a NumPy call lets go of it; the smaller map solves
 more often. One kernel for the whole carry would let go only once. The large map there is one robot's 60 km tunnel, whose solve takes many seconds, unlike a fleet's.
 
+### What contradicts the last solve
+
+That check set new sightings only beside each other. A prior 3 m off, with three surveys in the same log, gave a pose 117 sigma off until the first solve. Solving at once
+would only shorten that, since the call may not wait. So a fix now carries its solve's map, which cost 1.4% of a solve with 20 robots of `underfold`. Each new survey and prior, and
+each tag's mean new sighting, is gated against that map, or against the first word of that tag since. A failure widens the pose by the gap, and decides nothing.
+
+A true step could make the pose too tight (0.62 to 0.98 of the batch's sigma). At a sudden stop the screening doubts the last steps, and now and then rejects a true one, as any test must.
+The batch then lacks all of that step, while the pose had been widened only along the way. A step that the screening would doubt now counts for no more than the nearest sightings on its two sides.
+In sound drives of `demo`, `levels` and `underfold`, asked four times a second, the two changes left the median, p90 and p99 of the sigma the same to the millimetre.
+My first version raised an error where a sigma of 10⁷ made the gate's matrix singular. A test with sigmas drawn at random found that.
+
+Schedule 9302211 was of another kind. Its solve believed a moved tag, and the peer's sum that showed the move had arrived 0.24 s before the call. Only a solve can read a sum, the call may rest on the last one,
+and its ages say that it does. The judge had compared it with the batch over other evidence. It now holds such a pose to the batch over that solve's evidence and the robot's own log since, and skips none.
+In 85 fresh schedules, most with false measurements, 2,393 looks at both calls found no failure, and none needed that second batch.
+
+### The 5 ms are still missed
+
+I took the tail for waits on the interpreter, and that was mostly wrong. All of this is from three cores of a busy machine.
+
+| tried or measured | result |
+| --- | --- |
+| a switch interval of 0.05 ms in place of 1 ms, while the pose is asked for; 402 tags, by turns | p99 of 11.0, 7.4 and 7.7 ms, against 6.3, 8.2 and 5.7. Not kept |
+| how often the carry loses the interpreter to a thread that always wants it | about once a call, and three times at most |
+| the longest that a step or solve holds it, with 402 tags | 3.2 ms of CPU; holds of over 1 ms are 3% of its time |
+| `/v1/pulse` in the same place in the loop, with 7,502 tags | 0.74 ms in the median and 4.9 at p99, where `/v1/pose` has 3.0 and 9.0 |
+
+The carry is about a thousand small Python and NumPy calls, which take 0.7 ms in a tight loop and over 2 ms once in 50 ms. One compiled kernel for it is the next thing to try, on a quiet machine.
+
 ## Peers' poses
 
 The first idea was to flood each robot's own answer. It fails three ways. A robot solves only every minute or two, and what it sends must not depend on who asked
@@ -53,7 +81,17 @@ plane, and built two forms so as to pay that only at a stop. At 2 to 6 bytes mor
 Once the fault search judged both calls, 3 of its first 60 schedules failed. In one a tag had moved, and the word hung from its other place; the tags' ambiguity is now added.
 In two the judge asked for the newest pose of a robot whose disk had lost it, which nobody can give. Two more kinds came later, and the judge now leaves
 both out until the robot is settled: a word that has overtaken one of its own steps (0.54 of the batch's sigma), and a pose from a solve whose prior a later solve rejects
-(0.33 to 0.96). The second is a wrong answer for as long as it lasts, and is among the known issues.
+(0.33 to 0.96). The second is a wrong answer for as long as it lasts. Both are judged again now, as above.
+
+Adding the tags' ambiguity gave a peer 4 to 610 times its own sigma beside any disputed tag, since the holder could not tell which place was meant. The word now has the `seq` of each tag's last sighting, in place of
+the length of its window. The evidence's `anonymous` rows then name the place, as they do for the owner. Only a sighting that the belief doesn't have yet is covered for both.
+In 3D the rounding of the noise could take a word past 1.5 with nothing false at all. These are 41 words of paths with tilts:
+
+| step of a skew; sizes to the octave | bytes of a state | widened by: median, most |
+| --- | --- | --- |
+| 1/4; 4 (before) | 80.3 | 1.29, 1.37 |
+| 1/8; 8 | 82.7 | 1.14, 1.21 |
+| **1/16; 16** | 85.5 | 1.07, 1.11 |
 
 ## Times of poses
 
@@ -66,3 +104,7 @@ The walls are known from a drawing, in the mine's frame, and a vehicle steers by
 nearest tag is the right figure, unlike for the distance to a tag. A rigid fit to several tags would be tighter by their few centimetres of scatter, and would need a
 joint covariance for each point. A tag counts only on the route's level and with no rock between, since 11 of 20 tags in one `nearby` answer were over 12 m above or below.
 Round ends on lines would have put half a width of room beyond every face.
+
+The audit judges it on straight legs along each planner's path, each in a straight tunnel of its own. A recording has no walls, and there the right figure is one line of arithmetic, so the audit needs none of the
+client's geometry. It fails a clearance above the batch's, or above the truth's while the tag is inside its ellipse. One run's errors go together, so the share that truly holds is only reported: with the batch's own map
+it was 98.9% over 300 seeds, and 93.5% over the first 12.
