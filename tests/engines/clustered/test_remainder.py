@@ -46,8 +46,8 @@ def test_the_pieces_that_it_is_cut_into_bend_as_the_measurements_would(dim, kept
 
 @pytest.mark.parametrize("dim", [2, 3])
 def test_a_piece_of_single_steps_needs_no_cut(dim):
-    log = bent(dim, [])[0][:5]
-    owner = cut_short(dim, log, 3, [1])
+    log = bent(dim, [])[0][:3]
+    owner = cut_short(dim, log, 2, [1])
     assert 1 in owner.last_step.issued.variables() and owner.covered() == list(range(len(log)))
     assert not owner.last_step.drafts
 
