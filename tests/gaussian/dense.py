@@ -4,6 +4,7 @@ import numpy as np
 
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import MINE
+from driftmap.gaussian.symmetric import unpacked
 from driftmap.gaussian.table import Row
 from driftmap.geometry.group import wrapped
 
@@ -37,7 +38,9 @@ def information_and_force(claim, d):
     factor = claim.factor
     force = factor.root.T @ (factor.root @ d - factor.target) + (0 if factor.pull is None else factor.pull)
     force += 0 if factor.curve is None else factor.curve @ d
-    return factor.root.T @ factor.root, force + (0 if factor.cubic is None else factor.cubic @ d @ d / 2)
+    return factor.root.T @ factor.root, force + (
+        0 if factor.cubic is None else unpacked(factor.cubic, len(d), 3) @ d @ d / 2
+    )
 
 
 def optimum_near(group, claims, values, fixed=()):

@@ -6,6 +6,7 @@ import pytest
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.solver import solve
+from driftmap.gaussian.symmetric import packed
 from driftmap.geometry import GROUPS
 from tests.gaussian.dense import optimum_near
 from tests.gaussian.synthetic import Mine, measured, sighted
@@ -32,7 +33,7 @@ def tangle(group, count):
             rng.normal(size=(width, width)) * 5 + 30 * np.eye(width),
             rng.normal(size=(2, width)),
         )
-        curve, cubic = np.outer(pull, pull) * 9, np.einsum("i,j,k", *[target] * 3) * 9
+        curve, cubic = np.outer(pull, pull) * 9, packed(np.einsum("i,j,k", *[target] * 3)) * 9
         ahead, seen = group.between(here, poses[[i + 1]]), group.to_local(here, points[i : i + 2])
         to_pose, to_point = group.polar(group.to_local(here, np.array([[poses[far, :dim]], [points[far]]])))[
             0
@@ -169,7 +170,9 @@ def test_a_cubic_term_does_not_draw_a_search_away_from_a_far_start():
     step = measured(group, MINE, (0, 0), np.zeros(3), 0.1)
     cubic = np.zeros((3, 3, 3))
     cubic[0, 0, 0] = 30.0
-    problem = Problem(group, [Claim((0,), Kind.TRUSTED, replace(step, curve=np.zeros((3, 3)), cubic=cubic))])
+    problem = Problem(
+        group, [Claim((0,), Kind.TRUSTED, replace(step, curve=np.zeros((3, 3)), cubic=packed(cubic)))]
+    )
     for start in (-1e4, -10.0, 10.0):
         solution = solved(problem, np.array([[0, 0, 0], [start, 0, 0]]))
         assert solution.converged and np.abs(solution.values).max() < 1e-5

@@ -263,15 +263,15 @@ def _higher_orders(numbers: Numbers, claim: int, d: Floats, force: Floats, slope
     curve, cubic = numbers.curve[numbers.curve_start[claim] :], numbers.cubic[numbers.cubic_start[claim] :]
     cost, most, twisted = 0.0, _FREE_COST, numbers.cubic_start[claim + 1] > numbers.cubic_start[claim]
     for i in range(width):
-        second = third = 0.0
+        slopes[0, i] = slopes[1, i] = 0.0
+    if twisted:
+        _add_cubic_slope(cubic, d, slopes[0])
+    for i in range(width):
+        second = 0.0
         for j in range(width):
             second += curve[i * width + j] * d[j]
-            line, total = cubic[(i * width + j) * width :], 0.0
-            for k in range(width if twisted else 0):
-                total += line[k] * d[k]
-            third += total * d[j]
-        slopes[0, i], slopes[1, i] = second + third / 2, 0.0
-        cost += (second / 2 + third / 6) * d[i]
+        cost += (second / 2 + slopes[0, i] / 3) * d[i]
+        slopes[0, i] += second
     for at in range(numbers.root_start[claim], numbers.root_start[claim + 1], width):
         total = 0.0
         for i in range(width):
@@ -285,6 +285,22 @@ def _higher_orders(numbers: Numbers, claim: int, d: Floats, force: Floats, slope
     for i in range(width):
         force[i] += slope * slopes[0, i] + (levelled - share * slope) * slopes[1, i]
     return float(levelled * most)
+
+
+@inlined
+def _add_cubic_slope(cubic: Floats, d: Floats, slope: Floats) -> None:
+    """That of ⅙ cubic[d, d, d]. A packed entry stands for six, or for three or one if its indices repeat."""
+    at = 0
+    for i in range(len(d)):
+        for j in range(i, len(d)):
+            total = 0.0
+            for k in range(j, len(d)):
+                entry = cubic[at + k - j] * (1 / 6 if i == k else 0.5 if (i == j) | (j == k) else 1.0)
+                total += entry * d[k]
+                slope[k] += entry * d[i] * d[j]
+            slope[i] += total * d[j]
+            slope[j] += total * d[i]
+            at += len(d) - j
 
 
 @kernel

@@ -204,9 +204,10 @@ class Problem:
             *optional([f.cubic for f in factors]),
         )
         pull_start, pull = optional([f.pull for f in factors])
-        stated = (numbers.curve_start, 2), (numbers.cubic_start, 3), (pull_start, 1)
+        distinct = widths * (widths + 1) * (widths + 2) // 6
+        stated = (numbers.curve_start, widths**2), (numbers.cubic_start, distinct), (pull_start, widths)
         if numbers.root_start[-1] != len(numbers.root) or any(
-            np.any((np.diff(start) != 0) & (np.diff(start) != widths**order)) for start, order in stated
+            np.any((np.diff(start) != 0) & (np.diff(start) != sizes)) for start, sizes in stated
         ):
             raise ValueError("a factor's arrays don't match its variables")
         self.pull = np.zeros(self.first_row)

@@ -9,6 +9,7 @@ from driftmap.engines.clustered import wire
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.gaussian.factor import MINE
+from driftmap.gaussian.symmetric import unpacked
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import PosePrior
 from driftmap.model.messages import Record
@@ -172,7 +173,7 @@ class Judge:
             at += len(own)
         gradient = factor.root.T @ (factor.root @ d - factor.target)
         if factor.curve is not None:
-            gradient += factor.curve @ d + factor.cubic @ d @ d / 2
+            gradient += factor.curve @ d + unpacked(factor.cubic, len(d), 3) @ d @ d / 2
         used = np.flatnonzero(slopes.any(axis=0))
         self.gradient += slopes.T @ gradient
         whitened = factor.root @ slopes[:, used]

@@ -22,6 +22,7 @@ from driftmap.engines.clustered.wire import pieces, rounding
 from driftmap.engines.clustered.wire.pieces import Expansion, Piece
 from driftmap.gaussian.factor import Factor
 from driftmap.gaussian.message import with_up
+from driftmap.gaussian.symmetric import unpacked
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
 from driftmap.model.ranges import ranges_of, within, without
@@ -87,11 +88,11 @@ class _Layout(NamedTuple):
         assert factor.curve is not None and factor.cubic is not None
         d = self.coordinates(factor, np.zeros((1, len(axes))))[0]
         slopes, bends = (self.derivative(factor, axes, order) for order in (1, 2))
-        information = factor.root.T @ factor.root
-        gradient = (information + factor.curve + factor.cubic @ d / 2) @ d - factor.target @ factor.root
-        hessian = information + factor.curve + factor.cubic @ d
+        information, third = factor.root.T @ factor.root, unpacked(factor.cubic, len(d), 3)
+        gradient = (information + factor.curve + third @ d / 2) @ d - factor.target @ factor.root
+        hessian = information + factor.curve + third @ d
         biases = information[:, :0] if factor.offsets is None else information @ factor.offsets
-        plain = _Taylor(gradient, hessian, factor.cubic, information, biases).along(slopes.T)
+        plain = _Taylor(gradient, hessian, third, information, biases).along(slopes.T)
         mixed = bends @ hessian @ slopes.T
         cubic = plain.cubic + sum(mixed.transpose(order) for order in permutations(range(3))) / 2
         return plain._replace(bend=plain.bend + bends @ gradient, cubic=cubic)

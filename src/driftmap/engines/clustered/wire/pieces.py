@@ -6,8 +6,6 @@ rounding, and one step serves every number.
 """
 
 from dataclasses import dataclass, field, replace
-from functools import cache
-from itertools import combinations_with_replacement
 
 import numpy as np
 
@@ -16,6 +14,7 @@ from driftmap.engines.clustered.wire import bits, calibrations, rounding, single
 from driftmap.engines.clustered.wire.singles import Single
 from driftmap.gaussian.calibration import Calibration
 from driftmap.gaussian.factor import Claim, Factor, Kind
+from driftmap.gaussian.symmetric import packed, unpacked
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
@@ -75,7 +74,6 @@ def draft(piece: Piece) -> Draft:
         columns += calibrations.write(piece.calibration, *(factor.slopes, factor.of_steps) if factor else ())
     if factor:
         exponents, diagonal, rest = factor.root
-        size = len(diagonal)
         columns += [
             [piece.first - factor.anchor, -factor.grid, factor.trusted + 2 * factor.has_up],
             [round(min(factor.misfit, 2.0**60)), factor.redundancy],
@@ -85,8 +83,8 @@ def draft(piece: Piece) -> Draft:
             diagonal,
             rest,
             rounding.counted(factor.target, _STEP),
-            rounding.counted(factor.curve[tuple(_distinct(size, 2)[0])], _STEP),
-            rounding.counted(factor.cubic[tuple(_distinct(size, 3)[0])], _CUBIC_STEP),
+            rounding.counted(packed(factor.curve), _STEP),
+            rounding.counted(packed(factor.cubic), _CUBIC_STEP),
         ]
     body = bits.pack(*columns, *singles.write(piece.singles, seq, piece.first))
     return Draft(Subject.PIECE, piece.first, piece.last, body)
@@ -147,8 +145,8 @@ def _claim(
     root, step = rounding.read_root(exponents, diagonal, rest), 2.0**_STEP
     has_up, trusted = divmod(flags, 2)
     end, points = shape_of(group, shape, -grid, len(landmarks) + has_up)
-    bent = root.T @ (step * curve[_distinct(len(root), 2)[1]]) @ root
-    twisted = root.T @ (2.0**_CUBIC_STEP * cubic[_distinct(len(root), 3)[1]]) @ root
+    bent = root.T @ unpacked(step * curve, len(root), 2) @ root
+    twisted = root.T @ unpacked(2.0**_CUBIC_STEP * cubic, len(root), 3) @ root
     factor = Factor(
         (owner, first - back),
         ((owner, last),) * len(end),
@@ -158,7 +156,7 @@ def _claim(
         root,
         step * target,
         curve=bent if len(root) else None,
-        cubic=np.tensordot(root.T, twisted, 1) if len(root) else None,
+        cubic=packed(np.tensordot(root.T, twisted, 1)) if len(root) else None,
         up=points[-1] if has_up else None,
         offsets=None if slopes is None else np.linalg.solve(root, slopes),
         shakes=shakes,
@@ -173,14 +171,3 @@ def _claim(
         trusted=bool(trusted),
         calibration=calibration,
     )
-
-
-@cache
-def _distinct(size: int, order: int) -> tuple[Ints, Ints]:
-    """The indices of a symmetric tensor's distinct entries, and which of those each entry is."""
-    listed = (
-        np.array(list(combinations_with_replacement(range(size), order)), dtype=np.int64).reshape(-1, order).T
-    )
-    which = np.zeros((size,) * order, dtype=np.int64)
-    which[tuple(listed)] = np.arange(listed.shape[1])
-    return listed, which[tuple(np.sort(np.indices(which.shape), axis=0))]
