@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.evidence import relics
 from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.wire.terms import CHANNEL
 from driftmap.model.measurements import Sighting
@@ -61,3 +62,23 @@ def test_a_piece_that_is_cut_only_in_part_takes_back_no_closure_on_another():
     assert_nothing_is_lost(snapshots)
     assert snapshots[-1].evidence.included[0].tolist() == [[0, len(table.logs[0]) - 1]]
     assert_each_is_right(snapshots[::8], table.logs)
+
+
+def test_news_of_one_owner_has_no_other_owners_records_chosen_again(monkeypatch):
+    table, looked_at, fullest = (
+        Table({x: untagged(300, x) for x in (0, 1)} | {2: []}).rest(),
+        [],
+        relics.fullest,
+    )
+
+    def noting(*args, owners, **rest):
+        looked_at.append(owners)
+        return fullest(*args, owners=owners, **rest)
+
+    table.isolate(2)
+    table.give(0, [replace(closure(150, 1, 150, [0, 0, 0]), trusted=True)])
+    table.rest()
+    monkeypatch.setattr(relics, "fullest", noting)
+    table.heal()
+    assert not table.rest().engine(2)._mapper._relics.items()
+    assert {0} in looked_at and {1} in looked_at and {0, 1} not in looked_at
