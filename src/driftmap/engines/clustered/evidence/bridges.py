@@ -45,10 +45,14 @@ def interleaved(
     stated = {_factor(item).anchor: item for item in current}
     for owner in sorted({robot for robot, _ in absent & stated.keys()}):
         chain = {pin: item for pin, item in sorted(stated.items()) if pin[0] == owner}
+        by_given = defaultdict[tuple[PoseKey, ...], list[PoseKey]](list)
+        for pin, item in chain.items():
+            by_given[_factor(item).poses].append(pin)
         for pin in chain:
             given = _factor(chain[pin]).poses
-            for later in (x for x in chain if x > pin and given and _factor(chain[x]).poses == given):
+            for later in (x for x in by_given.pop(given, ()) if x > pin and given):
                 chain[later] = _given(chain[later], chain[pin]) or chain[later]
+                by_given[_factor(chain[later]).poses].append(later)
         if made := [item for pin, item in chain.items() if item is not stated[pin]]:
             yield tuple(stated[pin] for pin in chain), made
 
