@@ -15,3 +15,34 @@ That took 38 s, because copies of terms, of 10 kB each, took about a third of th
 | read copies while catching up | It ends the repeats, but new copies would take their place at the same rate |
 | send nothing new to a silent keeper | By the trace it saves about 3 s, and leaves the copies that circle |
 | **copies get only the room that all else leaves on a link** | Nothing waits for them. Settling went from 33.8 to 17.5 s |
+
+## A crowd over 20 kbps: 42 s, then 31
+
+Two robots agree 630 closures after the stop, of which three quarters are promoted. The link carries about 60 kB each way in 30 s. Each figure is one run of that schedule, on top of the last that was kept.
+
+| change | settled after, s | |
+| --- | --- | --- |
+| none | 42.3 | |
+| the two changes above | 47.3 | a false probe now costs a letter of asks and their answers |
+| new pins wait while answers are expected | 40.3 | each conditional had been sent up to three times |
+| an answer has no gradient if the closure gets no term | 34.0 | kept |
+| new pins wait until the robot has finished agreeing | 30.8 | kept, and **still a miss** |
+| no restatements while answers are expected | 31.3 | dropped, though the rows below have it |
+| patience counts the replies that were just sent | 35.3 | dropped |
+| the probe is whole only once loss is likely | 31.3 | dropped: with a third lost, the median went from 12 to 18 s, and one draw to 34 |
+| pins also wait for the peer's terms | 33.5 | dropped: it saves 10 kB, but the link idles meanwhile |
+| 2.5 times the patience for each byte, without that wait | 30.5 | dropped: with a third lost, one draw was unsettled after 120 s |
+
+What is left is mostly conditionals, of about 100 B each.
+
+## Hours apart, and thousands a minute: not mended
+
+After 4 hours apart, two real robots with 12,040 closures settled in 95 s, with 68 s of CPU on one. An ask is 16 B and an answer 33, so the letters alone need about 25 s of a 100 kbps link.
+Both would have to fall to a third. No one part is large: of 19 s under the profiler for 2,005 closures, the peer's windows take 3.1, weighing 2.5, conditionals 3.6, hearing the answers 1.8 and making terms 1.5.
+Checking a term's needs one by one had taken 7 s more, and was quadratic.
+
+The letters can't be made to follow the map alone. Each closure moves the peer's poses near it, by 0.4 mrad a sigma, and only its owner knows its value. But that needs a few bits of each, so it doesn't excuse the miss.
+
+With 2,000 closures a minute between two robots, nearly all are promoted. Of 269 s under the profiler, 56 compared every two conditionals, which is now an index. Reviewing relics takes 46 more, and renewing conditionals 60.
+
+MRCLAM has no such closures. Of 208 s for its first 200 s, 94 select again with the sensors' biases taken out, mostly from a cold start.

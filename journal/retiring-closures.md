@@ -106,3 +106,8 @@ The peer had said that it would have seen those tags. But two robots may be blin
 
 Discs are now kept to a metre. Dropping the old slack altogether would reject true closures between blind kinds that a false prior has put apart. So it stays, as 24 m, until shared tags have borne out some closure of those two robots.
 That left 8 of 269 false closures promoted, 7 of them in the first two minutes. Those are asked about again like any other.
+
+## What still grows on old ground in space
+
+Two robots in 200 m of `levels` hold 629, 1,019 and 1,202 raw records after 10, 20 and 30 minutes. Of the closures left after 15 minutes, most lie on or beside one corner where the *path* stays raw, pass after pass.
+Most others are at the blind end, in crowds that reach a prior. Their own S is mostly under the limit, so no further pass will free them.
