@@ -22,6 +22,9 @@ class PathReader(Protocol):
     def is_summed(self, pose: int) -> bool | None:
         """None until the piece that holds that pose has been issued."""
 
+    def is_in_a_record(self, pose: int) -> bool:
+        """Whether a raw piece spans it. That reads nothing from the log."""
+
     def seq_of(self, pose: int) -> int: ...
 
     def are_joints(self, steps: Ints) -> Bools:
