@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from driftmap.engines.clustered.issuing.checksums import Checksums
 from driftmap.engines.clustered.path.candidate import Screener
 from driftmap.engines.clustered.path.planner import Planner
 from driftmap.formats import open_source
@@ -22,6 +23,16 @@ def test_a_piece_is_screened_once():
     with counting(Planner, "_summed") as pieces, counting(Screener, "screened") as screenings:
         Table(logs).rest()
     assert 10 < pieces.call_count <= screenings.call_count < 1.25 * pieces.call_count
+
+
+def test_a_start_checks_the_marks_of_only_the_newest_lives_against_the_log():
+    table, checks = Table(demo(2, **SMALL, duration_s=110)), []
+    for second in range(20, 110, 20):
+        table.run_until(second)
+        with counting(Checksums, "at") as calls:
+            table.reboot(0)
+        checks.append(calls.call_count)
+    assert 0 < checks[-1] < 1.5 * checks[1]
 
 
 def test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift():
