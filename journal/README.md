@@ -63,6 +63,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [One cost decides between rival explanations](one-cost.md)
 - [A verdict has no history](verdicts-without-history.md)
 - [Verdicts that rest on a few sightings](weak-witnesses.md)
+- [Scattered false sightings on new ground](scattered-misreads.md)
 - [When a prior, a tag or a sigma is what's wrong](false-anchors.md)
 - [A stretch of odometry is a rival explanation](false-odometry.md)
 - [Saying what nothing checks](protection-levels.md)

@@ -52,4 +52,4 @@ needs an earlier life's segments waits for a write of notes that is under way.
 ## What still grows
 
 Without the profiler, a second start takes 0.34 s at minute 15 and 0.86 s at hour 4. Of that difference, about four fifths are raw records and a tenth is the
-[accounts](short-accounts.md). Blocks, hints, times and the bases of segments and forces take about 0.5 MB an hour of memory.
+[accounts](short-accounts.md). Blocks, hints, times and the bases of segments and forces take about 0.5 MB an hour of memory. After 8 hours in virtual time they were 3 MB, and over half of that was the bases of forces.

@@ -1,7 +1,7 @@
 # Shorter accounts
 
 **Problem.** A sum lists the ranges that it covers, what its boundary needs, its rejections and its copies of surveys. At hour 4 of 400 robots those were
-35,000, 32,000, 69,000 and 12,000 rows: 373 kB, beside 247 kB of tables. **They still grow.** Two causes of cost are removed here, and the rest is a design.
+35,000, 32,000, 69,000 and 12,000 rows: 373 kB, beside 247 kB of tables. **They still grow,** though far more slowly in memory.
 
 ## A boundary that never ended
 
@@ -23,7 +23,41 @@ Between two places that stay apart, such a chain of joints still goes into the b
 For every conditional, a solve built a set from all the rows of every sealed sum or term: 11,800 times in the first map of hour 4. It now bisects them. Under the profiler, choosing
 the evidence went from 1,268 to 452 ms, and the map is the same. Without the profiler, the gain was lost in the machine's noise.
 
-## The design for the rest (not built)
+## What grows by the hour
+
+Three robots drove `underfold` for 8 hours in virtual time, with 0.3% misread tags (seed 11, one run). One robot's objects were walked at each hour.
+
+| | hour 1 | hour 4 | hour 7 |
+| --- | --- | --- | --- |
+| rows: ranges, needs | 24, 4 | 69, 4 | 100, 20 |
+| rows: rejected, copies | 1,620, 220 | 6,535, 800 | 11,547, 1,215 |
+| the sums as stored, kB | 10 | 25 | 36 |
+
+So the rows are nearly all rejections, 550 a robot-hour. Each took 24 B in its sum and 16 B in a set of them all, and every solve merged the lot twice.
+
+## Rejections and copies are held packed
+
+A held account keeps those two lists as varints of their gaps (`wire/packed_rows.py`), and unpacks them for whoever asks. It is still the whole account, so no reader can mistake a part for it, and no format changes.
+The set of all rejections is gone. A robot keeps a packed list for each peer that it has asked about, and a solve looks only at the newest of each robot. Only a snapshot lists them all.
+
+| made-up accounts of 40 robots in 14 sums, at those rates | hour 1 | hour 8 |
+| --- | --- | --- |
+| rejections | 21,840 | 174,720 |
+| memory at f84919f, kB | 1,032 | 7,886 |
+| **packed, with every peer asked about** | 250 | 1,154 |
+| reading them at a start, ms, before and after (two runs each, alternately) | 5 and 3 to 5 | 28 and 21 to 29 |
+| whole on the wire, kB | 54 | 425 |
+
+On the folder from hour 4 of 400 robots, which has no misread tags, accounts and coverage went from 7.1 to 3.2 MB. The rest is ranges and needs.
+
+| option | why not |
+| --- | --- |
+| Send and store the packed lists too, so that a start needn't decode them | They are 17% larger than the arithmetic code. And I had guessed wrongly that rows are a start's cost: at hour 4 the sums take 135 to 170 ms, of which the 81,000 rows are 15. Most goes on their 9,300 bodies, whose number follows the logarithm of the shift. |
+| Epochs, and a third part of a body: see below | It would save the last 0.13 MB an hour, at the risk of counting evidence twice. |
+
+**Still open.** A robot with an empty disk must fetch every rejection, since its snapshot lists them. At hour 8 of that fleet it is 34 s of one link, by arithmetic. A perfect code would only halve that.
+
+## A design for the rest (not built)
 
 At hour 4 the accounts cost about 0.1 s of a start and, by their rows, 5 MB. Misread tags matter more than robots do: at 0.3%, a robot rejects an estimated 430 sightings an hour,
 so 40 robots have as many rows after 8 hours as 400 had after 4.
@@ -50,4 +84,4 @@ A rehearsal of `by-the-hour` had 5 robots for 1,600 s, 24 restarts and a death. 
   and each pair of them gets separator sums. Dropping the wait would let a robot with an old disk make two large sums overlap, which only receipts could then mend. That was not searched, so the wait stays.
   `test_the_sums_of_earlier_lives_are_joined` shows it.
 - Most of the terms were sealed, and addressed to sums that never came to be: a backlog stays raw while it is small. Why so many were sealed was not traced.
-- A start checks every earlier life's marks against the log, at about 8 ms a life under the profiler.
+- A start checked every earlier life's marks against the log: 96 ms for nine lives under the profiler. Their checksums are now noted, and only the highest is worked out again, to show another log beside those notes.
