@@ -272,7 +272,7 @@ def test_anchors_that_agree_widen_nothing(dim):
 def test_the_newest_pose_is_given_whatever_sigmas_are_stated(dim):
     rng = np.random.default_rng(dim)
     log = [prior_at(0, dim), *drive(dim, 8, reach_m=20), *surveys_at(1, dim), prior_at(0.35, dim)]
-    for _ in range(50):
+    for _ in range(100):
         scales = {type(m): rng.choice([1e-4, 1, 1, 1e9], len(m.sigma)) for m in log}
         front = Table({0: []}).robot(0).front
         for m in renumbered(log):
