@@ -32,8 +32,8 @@ mistake: only the robot's `start` had been heard. No run counted anything twice,
 | a driving robot answered from stale conditionals | its poses were up to 11.6 mm or 1.4 mrad off, for about 10 s, in 4 of 5 shifts with no fault. Three of them had 23 bad answers in 618, and none without that shortcut | mended |
 | a sum with retired path came before its owner's records | the listener dropped closures that it had in use, in 11 of 12 contacts, and once 193 measurements of path. With retiring off, 0 of 18 contacts lost anything | partly mended by sealing those sums. Of 7 fresh contacts, 5 lost something before and 1 does now |
 | the records that follow a closure's retirement came before its sum | the listener dropped 3 or 4 closures in 2 of 4 contacts, and none with retiring off | mended. The next pin was new, so keeping a pin's old conditional could not help. Its conditional reached back over released pins and put them out of the chain. At first it waited only if the belief then used more, so as many closures on new pins displaced the old ones. Now it waits whenever that keeps a closure and costs no path |
-| a robot rejects its newest step, which is true, for under a second | `/v1/pose` has 0.62 to 0.98 of the batch's sigma. It happens with retiring off too | open |
-| a peer's survey comes ahead of its path | `peer_age_s` is 14 s for evidence that is 3 s old | open |
+| a robot rejects its newest step, which is true, for under a second | `/v1/pose` has 0.62 to 0.98 of the batch's sigma. It happens with retiring off too | [mended](where-is-everyone.md#what-contradicts-the-last-solve) |
+| a peer's survey comes ahead of its path | `peer_age_s` is 14 s for evidence that is 3 s old | mended. No age is less than the time since that peer's count of measurements last changed, and a record of one had been withdrawn in the same step. Arrivals are now counted |
 | in `deep`, eight raw closures name a peer's first poses | a settled pose among them is 7.9 mm and 1.8 mrad off, with no fault, and just as far with retiring off | mended: [drift was taken for twin tags](bugs/bug-drift-taken-for-a-twin.md) |
 
 The third and fourth are real losses if the contact ends there. When we killed the owner at that moment and dropped its datagrams in flight, both survivors

@@ -1,11 +1,18 @@
 """Answers in mid-shift, at moments that the search's spot checks seldom meet."""
 
+import pytest
+
 from driftmap.audit import promises
 from driftmap.audit.checks.queries import examine_queries
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.model.measurements import Survey
+from driftmap.model.messages import Change
 from driftmap.virtual.questions import ask, newest_queries
 from driftmap.virtual.schedule import Episode
 from driftmap.virtual.trial import Case, Trial
 from driftmap.virtual.worlds import WORLDS, World
+from tests.engines.clustered.fleet.table import Table
 
 LOST_START = {
     "mine.length_m": 120,
@@ -38,3 +45,13 @@ def test_peer_age_follows_a_survey_that_comes_ahead_of_its_path():
         trial.fleet.run_for(0.2)
         verdict = promises.cut_off(trial.auditor, [ask(trial.fleet, 2)], trial.fleet.acknowledgements())
         assert verdict.held is not False, verdict.detail
+
+
+def test_and_one_that_comes_just_as_another_is_withdrawn():
+    surveys = [Survey(seq=n, t=20 * n, landmark=n, value=[8.0 * n, 0], sigma=[0.005] * 2) for n in range(2)]
+    (table := Table({0: surveys, 1: []})).run_until(15)
+    table.isolate(1)
+    table.run_until(25)
+    old, new = (x for x in table.records if x.topic == topic_of(Subject.SINGLE, 2))
+    table.engine(1).absorb(Change([old], [new]))
+    assert table.snapshot(1).peer_age_s == pytest.approx(5, abs=0.6)
