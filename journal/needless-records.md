@@ -49,3 +49,11 @@ With no sums at hand the same path was summed, so my first search for such piece
 
 In 40 further robot-hours at 0.4%, two single sightings stayed raw, each with its pin. Noise had put one four sigmas off its tag, so that it passed for a neighbour, as one in 10,000 does. The sums
 have its id elsewhere, and that now decides. The other had the id of a tag under a metre away, which was read in the same look. Both are now rejected.
+
+## False closures at dead ends
+
+One false closure in ten robot-hours was still flooded for good, with two pins: an estimated 90 to 160 records in `by-the-hour`, whose first hour has about 200. The one that I traced joined two dead ends 440 m apart.
+Each robot had turned round, so the peer would not have seen the owner's tags in any case, and only the map could tell.
+
+The map alone is not enough, since a true closure may be all that shows a slip in untagged tunnel. But sums hold only path that tags span. So the peer now also calls the owner a stranger if
+a chain of the sums' rigid bodies leads from its tags to the owner's, and the map has them apart. The test is the last of `test_blind_kinds.py`.

@@ -27,6 +27,9 @@ class SummedPath:
     def is_summed(self, pose):
         return pose not in self.raw if pose <= min(self.issued, len(self.chain.steps)) else None
 
+    def is_in_a_record(self, pose):
+        return pose in self.raw
+
     def ways_on(self, window):
         return np.setdiff1d(window.poses[[0, -1]], self.chain.poses[[0, -1]])
 
@@ -58,6 +61,9 @@ class NoSums:
         return None
 
     def each_near(self, landmarks, keeps_up, fewest):
+        return []
+
+    def bodies(self):
         return []
 
     def begin_boundaries(self, seqs):

@@ -48,3 +48,12 @@ def test_so_is_one_to_a_place_just_out_of_sight_if_the_two_robots_have_shared_ta
     table = Table(logs).rest()
     assert rejected_closures(table) == [1190]
     assert not table.total("closures_promoted_no_common_tags")
+
+
+@pytest.mark.parametrize(("peer", "flooded"), [(2, 0), (1, 1)], ids=["its own kind", "the other kind"])
+def test_and_one_whose_tags_would_be_out_of_sight_if_tags_lead_from_one_end_to_the_other(peer, flooded):
+    table = Table(two_kinds(2, OWN_KIND)).rest()
+    sigma = [0.05, 0.05, 0.01]
+    table.give(0, [Closure(seq=0, t=0.0, pose=1100, peer=peer, peer_pose=60, value=[0, 20, 0], sigma=sigma)])
+    assert rejected_closures(table.rest()) == [1100]
+    assert table.total("closures_promoted_no_common_tags") == flooded

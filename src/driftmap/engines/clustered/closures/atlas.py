@@ -91,3 +91,12 @@ class Atlas:
         radii = self._radii[at] + np.linalg.norm(offsets[is_known], axis=1)
         x, y = (round(metres / _CELL_M) % _CELLS for metres in self._places[at[radii.argmin()], :2].tolist())
         return Disc(x, y, min(ceil(_SIZES_AN_OCTAVE * log2(radii.min() / _CELL_M + 1)), _SIZES - 1))
+
+    def ties(self, bodies: list[Ints], some: Ints, others: Ints, dim: int) -> bool:
+        """Whether a chain of those rigid bodies joins some landmarks to the others, in the mine's frame."""
+        sets, reached = [set(body.tolist()) for body in bodies], set(some.tolist())
+        while further := [x for x in sets if len(x & reached) >= dim and not x <= reached]:
+            reached.update(*further)
+        return len(reached.intersection(others.tolist())) >= dim and not reached.isdisjoint(
+            self._ids.tolist()
+        )

@@ -45,6 +45,9 @@ class Sums(Surroundings, Protocol):
     def each_near(self, landmarks: Ints, keeps_up: bool, fewest: int) -> list[Gaussian]:
         """As `near`, from every sum that has a frame's worth of them, if there are so many."""
 
+    def bodies(self) -> list[Ints]:
+        """Each set of landmarks that one sum holds rigidly."""
+
     def begin_boundaries(self, seqs: Ints) -> Bools:
         """Which of the holder's own seqs are the first of a range in the boundaries, as a joint there is."""
 
