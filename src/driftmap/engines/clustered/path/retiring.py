@@ -56,6 +56,11 @@ class Retirement:
             start, stop = map(store.number_from, spans[at].tolist())
             most = PIECE_POSES + LAG_POSES if len(tags) > store.group.dim else LONGEST_POSES
             if first is None:
+                is_open = start > store.run_of(start)[0] + 1 and not stretches.is_summed(
+                    store, issued, start - 1
+                )
+                if is_open and len(piece.landmarks) == 1:
+                    continue  # It may be the fringe of a gap, and would keep the path after it raw.
                 first = start
             elif start > last + 1 or stop > min(first + most - 1, store.run_of(first)[1]):
                 return
