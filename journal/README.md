@@ -26,6 +26,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Summing path at a truck's speed](fast-path.md)
 - [Raw path is a waiting room](retiring-path.md)
 - [Why old passes through an untagged tunnel stay raw](untagged-stretches.md)
+- [The mouth of an untagged tunnel](fringes.md)
 - [Shorter accounts](short-accounts.md)
 - [A robot's own history stays on its disk](history-on-disk.md)
 - [The newest pose, every peer's last pose, and a route's clearance](where-is-everyone.md)
@@ -82,6 +83,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [The solver under the shared graph](sparse-solver.md)
 - [One sparse form for sums and factors](block-solver.md)
 - [A solve that neither full nor damped steps finish](folded-paths.md)
+- [Odometry that says nothing of roll and pitch](loose-roll-and-pitch.md)
 - [The fixed cost of a belief](belief-cost.md)
 - [A belief in fewer passes](fronts.md)
 - [A snapshot from nothing](snapshot-cost.md)

@@ -1,4 +1,4 @@
-"""At the mouth of an untagged tunnel one tag is in view for 20 m, and a loop through the tunnel bends that."""
+"""At the mouth of an untagged tunnel one tag is in view for 20 m, and a loop bends that path."""
 
 from driftmap.audit.auditor import Auditor
 from driftmap.formats import open_source

@@ -1,0 +1,24 @@
+# Odometry that says nothing of roll and pitch
+
+**The problem.** A wheeled robot often states a sigma of 100 for each step's height, roll and pitch. Among tags, 100 m of that left the robot `stalled`, with a solve that had not converged, and the audit could not check it.
+
+**The cause is the input's.** A pose with under three sightings may turn about them, and its steps hold it only by the square of that turn. So it has two or more best attitudes, and each moves the rest of the path a little.
+I solved one robot's claims from seven starts, with every pose's height, roll and pitch nudged by a sigma of 0.1:
+
+| sigma of roll and pitch | drive | χ² of the results | their tags apart | steepest pose |
+| --- | --- | --- | --- | --- |
+| 0.09 | 40 m | three minima, 755.7 to 756.1 | 18 mm | 0.13 rad |
+| 0.3 | 40 m | four minima, 720.8 to 721.9 | 26 mm | 0.21 rad |
+| 100 | 100 m | 823.4 to 825.3, none converged in five solves | 1.2 m | 2.5 to 3.0 rad |
+
+So these data don't define a batch solution to a centimetre, and the cheapest that I found have the vehicle upside down for a moment. In the first two rows the robot says "settled" in one minimum, and the audit finds it 13 and 30 mm from another.
+
+**Wrong guess:** the rounding of values under a loose sigma. With 14 more bits the 30 mm did not change.
+
+| option | verdict |
+| --- | --- |
+| a better solver, or more steps | It would end in one of those minima, and the audit in another |
+| take a step's sigma of roll and pitch to be at most what a vehicle can do | It is what the user means, but it is information that nobody posted. The audit would have to add it too, and a drone's flip would be rejected. Not built |
+| post a `tilt` with each pose | The 40 m drive then settles at the batch solution, with the sigmas of 100 |
+
+**Test.** `test_loose_roll_and_pitch.py` passes with tilts, and is an expected failure without.
