@@ -93,7 +93,7 @@ def test_a_parked_robots_status_keeps_up_with_a_peer_that_never_rests():
 def test_the_solve_at_rest_is_made_once_and_serves_the_next_query(monkeypatch):
     table, found, solved = Table({0: located(600, 0), 1: []}), MapGraph._found, []
     monkeypatch.setattr(
-        MapGraph, "_found", lambda graph, claims: solved.append(graph) or found(graph, claims)
+        MapGraph, "_found", lambda graph, *given: solved.append(graph) or found(graph, *given)
     )
     table.rest().run_for(60.0)
     table.snapshot(1)
@@ -120,8 +120,8 @@ def test_the_same_measurements_after_a_wipe_are_no_younger(is_raw):
     ("name", "value", "said"), [("converged", False, "converged"), ("loose", 2, "loosely")]
 )
 def test_a_solve_that_went_wrong_is_not_settled(name, value, said, monkeypatch):
-    def spoilt(graph, claims, found=MapGraph.belief):
-        setattr(belief := found(graph, claims), name, value)
+    def spoilt(graph, *given, found=MapGraph.belief):
+        setattr(belief := found(graph, *given), name, value)
         return belief
 
     monkeypatch.setattr(MapGraph, "belief", spoilt)
