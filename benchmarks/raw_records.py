@@ -2,9 +2,10 @@
 
     python benchmarks/raw_records.py [--seeds A..B] [--mines NAME,...] [--apart] [--set KEY=VALUE ...]
 
-Shifts run in virtual time. A mine is one of `MINES` or any scenario. A row is of the robot that holds most:
-its live records, the withdrawn ones that it still keeps, and one solve. Promotions, bytes on the air and CPU
-are the whole fleet's since the row before. It exits with 1 if a shift breaks a promise.
+Shifts run in virtual time. A mine is one of `MINES` or any scenario; `by-the-hour` is a small copy of that
+full-size case. A row is of the robot that holds most: its sums, its live records, the withdrawn ones that it
+still keeps, and one solve. Promotions, bytes on the air and CPU are the whole fleet's since the row before.
+It exits with 1 if a shift breaks a promise.
 """
 
 import argparse
@@ -19,6 +20,7 @@ import driftmap  # noqa: F401  # isort: skip  # Limits BLAS threads before NumPy
 
 import accuracy
 import numpy as np
+from full_size.cases import CASES, settings_of
 
 from driftmap.audit import figures, promises
 from driftmap.audit.auditor import Auditor
@@ -39,8 +41,10 @@ OLD_GROUND = {"robots": 2, "duration_s": 900, "mine.length_m": 200}
 MINES: dict[str, tuple[str, dict[str, object]]] = {
     "old-3d": ("levels", {**OLD_GROUND, "mine.levels": 1}),
     "old-tight": ("tight-closures", {**OLD_GROUND}),
+    "by-the-hour": ("underfold", {"robots": 6, "duration_s": 3200}),
 }
-HELD = "closures", "conditionals", "pieces", "terms", "anchors", "all", "kB", "withdrawn", "solve_ms"
+DOWN_S = 5.0  # Before a scripted restart, which does nothing to a running robot in virtual time.
+HELD = "sums", "closures", "conditionals", "pieces", "terms", "anchors", "all", "kB", "withdrawn", "solve_ms"
 SPENT = "promoted", "air_kB", "cpu_s"
 
 
@@ -51,7 +55,7 @@ def engine_of(fleet: VirtualFleet, robot: int) -> ClusteredEngine:
 
 
 def held_by(mapper: Mapper) -> Counter[str]:
-    counts, size = Counter[str](), 0
+    counts, size = Counter(sums=mapper.counts()["sums"]), 0
     for record, items in (pair for records in mapper._raw.by_owner.values() for pair in records.items()):
         subject = subject_of(record.topic)
         is_closure = any(len(named_by([item])) > 1 for item in items)
@@ -108,11 +112,15 @@ def report_of(args: argparse.Namespace, job: tuple[str, int]) -> tuple[str, bool
     scenario, own = (accuracy.MINES | MINES).get(mine, (mine, {}))
     settings = own | dict(pair.split("=", 1) for pair in args.set)
     try:
+        if is_hourly := mine == "by-the-hour":
+            settings |= settings_of(CASES[mine], {key: str(x) for key, x in settings.items()}, seed)
         if args.apart:
             source = accuracy.source_of(scenario, seed, settings)
         else:
             source = open_source(scenario, seed=seed, overrides=settings)
         fleet = VirtualFleet(source, "clustered", seed, feed_s=accuracy.POST_S)
+        for fault in (fault for fault in source.faults() if is_hourly and fault.do == "restart"):
+            fleet.at(fault.t - DOWN_S, partial(fleet.kill, fault.robot))
         lines.extend(rows_of(fleet, source, args.every))
         verdict, is_kept = verdict_on(fleet, source)
     except Exception as error:

@@ -61,6 +61,19 @@ Its own raw path and promoted closures stay too. A holder could make their terms
 Both are bounded by what was under way at the death.
 
 Closures to its path come all shift, and wait: about 100 a robot in `by-the-hour`, by estimate. Each kept a rotation for every pose of its window, and each start fitted that window again.
-Now one pose in eight is kept, and a start fits nothing until the peer is in reach.
+Now one pose in eight is kept, and a start fits nothing until the peer is in reach. With 944 waiting, a start's first step still took 897 ms to read their path, and
+listing the gaps that they leave in the robot's ranges was a sixth of its CPU. That step now takes 62 ms, and the list is kept. The start itself still reads each from the log, at 0.1 ms.
+
+## Under faults
+
+The search's shifts end before any of this happens. So 38 random schedules of 400 s were run, with restarts, power losses and partitions, and in half of them possibly an old disk, lost notes or a lost archive.
+No robot's evidence shrank between two looks, and each ended with all measurements, within 1 cm and 1 mrad. 80 schedules of `--aim second-lives` passed too.
+
+## What still grows: closures beside a prior
+
+Closures come all shift to each robot's first 90 poses, and their number goes with the logarithm of the time. Each stays raw, with up to two pins. I printed why, hoping for a rule that was too careful.
+The prior may drag such a pose by 0.47 of the closure's sigma, the pose's own variance is 0.22 of the closure's, and up to eight closures lay together. A frozen force would be wrong there, and no pass changes that.
+It would take a prior that is part of its piece, and so sums with rows in the mine's frame. That was not built, and neither was folding surveys, which don't grow.
 
 **Tests.** `tests/engines/clustered/fleet/test_restarts_leave_nothing.py` and `test_unsealing.py`.
+`benchmarks/raw_records.py --mines by-the-hour --every 400` runs the small copy.
