@@ -75,6 +75,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A file's landmark edges are trusted](trusted-sightings.md)
 - [Trust ends at 100 sigma](limits-of-trust.md)
 - [A sensor's calibration is an unknown, not a fault](calibration.md)
+- [Tag sizes, late cameras, askew inclinometers and jitter](cameras-and-jitter.md)
 - [Ties that were lost in silence](silent-ties.md)
 - [A survey that supersedes others](superseding.md)
 

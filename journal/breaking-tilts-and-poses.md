@@ -37,4 +37,4 @@ This is the price of not widening sound fleets ([calibration](calibration.md)): 
 A first trial with three seeds covered 80% even among tags. Twenty other seeds did not bear that out, since the poses of one drive miss together.
 A first test with 0.2°/s passed with 10 s of tags, so the test draws its errors.
 
-Both finds are expected failures in `test_shafts_and_blind_drives.py`.
+The first has since been [mended](tilts.md#near-the-vertical), and the second is a [limit](limits.md).

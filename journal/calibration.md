@@ -68,6 +68,8 @@ With the old widening still in place, answers were up to 2.8 times what the audi
 
 ## Noise and lag
 
+This is how things stood at first. [What came next](cameras-and-jitter.md) mended most of it.
+
 **Understated odometry** hardly shows in the residuals, which are the sightings'. So the owner compares marginal likelihoods at 1, 3, 9 and more times the variance, and the belief adds 32 samples of what the excess moves.
 A sum can't tell steps from sightings, so it widens both. That was up to 2.5 times the exact need, and the audit allows the same for such a robot.
 Of 16 drives that state a tenth or a quarter of their sigma, 12 are within 3.7 sigma. The other four are 70 m long and 6 to 13 sigma off: their likelihoods gain only 2 to 6, which sound drives reach too.

@@ -17,6 +17,10 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a closure to a pose that two drives of one id may both have | it has only an id and a pose number, and a client that means either posts the same bytes. It goes to the drive that the vehicle was on by then, and is judged there. `evidence.redirected` says so |
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
+| a bias of wheels or gyro that too few tags have shown | with no tags, a straight drive on a biased gyro is, byte for byte, an arc on a sound one, where error bars over 1.2 times the batch's are inflated. After 10 s of tags a bias of 0.1°/s is about one sigma of its estimate. The two kinds of log then differ by 0.17 in total variation, so a rule that widens half of the biased drives widens a third of the sound ones. The status's `calibration` bounds what is left, or says null (`test_calibration_limits.py`, as for the next three) |
+| a camera that is late, on a vehicle that has never changed its speed or its turn | steps and sightings are exactly those of a vehicle one step behind. There its prior and the closures name a pose that is one off, as a clock's offset makes them, and it is they that are false. `camera_lag_poses` has no bound |
+| a wrong tag size on a robot that shares no ground, and has one anchor | seeing every tag 5% too far gives the log of wheels that are 5% short, in a mine that is 5% larger. Covering both would inflate the commoner case. `wheel_scale` says which was chosen |
+| an inclinometer's offset, on a straight drive that nothing else levels | the log is that of a ramp of that slope. `tilt_pitch_rad` has no bound |
 | a false measurement that nothing contradicts | the data are those of a mine in which it is true |
 | a run of closures that alone places a path, against one survey on that path | either the run is 30 m off, or the robot is 30 m further on and the survey is off. The claims are the same, with one mistake in each. The means follow the run, which alone makes a frame, and the conflict is listed and covered (`tests/outliers/test_short_runs.py`) |
 | a false survey of a tag that nobody has sighted, or a false prior that nothing checks | hang the tag where the survey says, or move the robot and all that it alone saw. Every log is the same to the byte, and there the anchor is true and wide error bars are inflated. The answer says so: [`protection_m`](protection-levels.md) is null |

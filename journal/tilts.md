@@ -109,9 +109,24 @@ there is no one minimum: the descent took 1,650 linearisations and ended with a 
 it converges in 79. Now it stops at the third step that would turn such a pose right round, and the verdict says why it can't tell. The audit of 2,500
 measurements went from over a minute to 2 s.
 
+## Near the vertical
+
+At a pitch of 1.55, means were up to 0.5 m from the batch, and at π/2 the audit often had no solution. Roll's slope is 1 / cos(pitch), so there a turn of 2 mrad changes a tilt's weight by a fifth.
+No term can follow that, and at the pole the cost has no minimum. So the residual itself had to change, and as little of it as would do.
+
+| option | result |
+| --- | --- |
+| keep steep tilts raw, as single measurements | not built: each is a pin for good, and the pole stays |
+| compare every tilt as a direction | not built: it would change the stated residual for every vehicle |
+| compare a reading within 5.7° of the vertical as a direction | within 0.8 mm in all 60 drives, but at a pitch of 1.44 one sigma was 0.972 of the batch's |
+| the same within 11.5° | chosen: 54 drives from level to π/2 are within 0.3 mm, with sigmas of 1.026 or more |
+
+The choice goes by the reading and never by the state, so each cost is smooth. Roll's sigma counts as it does at the cone's rim, so weights are continuous there.
+A steep drive still makes more raw records: up to 38 in 30 m with 10 mrad tilts, against 2 on the level. Inside the cone an inclinometer must give both angles.
+
 ## Still open
 
-- An offset of under about three sigmas of one tilt is believed, and error bars don't cover it. So is any offset on a robot with no prior, on new ground, until it turns.
+- A small offset is [covered once the prior or turns have shown it](cameras-and-jitter.md), but not where only surveys or peers do.
 - Doubtful tilts have no vote between a prior and a survey.
 - An inclinometer that measures one axis is exact, but keeps its path raw.
 - A stand-in conditional, made for another life's pin, takes up from its own path alone.

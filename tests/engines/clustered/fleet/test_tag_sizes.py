@@ -11,7 +11,7 @@ from driftmap.model.source import LinkEvent
 from driftmap.virtual import VirtualFleet
 from driftmap.virtual.twin import Watching
 from tests.engines.clustered.drives import drive, tag_at
-from tests.engines.clustered.fleet.table import Logs, Table
+from tests.engines.clustered.fleet.table import Logs, Table, demo
 from tests.engines.clustered.fleet.test_noisy_own_map import too_far
 from tests.engines.clustered.owner import with_prior
 
@@ -59,7 +59,7 @@ def test_one_of_a_few_hundredths_is_named_and_covered(dim, factor):
     assert worst_sigmas(table, dim) < 6
 
 
-@pytest.mark.parametrize("factor", [1.05, 0.988])
+@pytest.mark.parametrize("factor", [1.05, 0.988, 0.92])
 def test_so_is_one_that_was_summed_before_the_robots_met_and_after_a_restart_and_its_death(factor):
     links = [LinkEvent(t=60.0, a=a, b=b, up=True) for a, b in ((0, 1), (0, 2), (1, 2))]
     table = Table(logs_with(too_far, factor, own_poses=700), links)
@@ -88,3 +88,9 @@ def test_a_query_does_not_change_what_that_robot_sends():
         fleet.run_for(1.0)
         fleet.snapshot(2)
     assert fleet.status(0).tag_sizes.keys() == {2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pose is 45 mm from the batch solution")
+def test_means_are_the_batchs_where_a_wrong_tag_size_strains_closures():
+    logs = demo(3, seed=1, **{"duration_s": 90, "mine.length_m": 150})
+    assert all(each.near for each in Table(logs | {1: too_far(logs[1], 1.02)}).rest().findings())

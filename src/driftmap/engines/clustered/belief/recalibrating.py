@@ -64,8 +64,9 @@ def _blames_camera(pool: Pool, belief: Belief) -> bool:
     The map has followed it part of the way, except to a disputed tag. That may also have moved.
     """
     stretch, scores, weights = -pool.calibration.errors[WHEELS], [], []
-    for tags, length_m, variance in pool.gaps if pool.shows(WHEELS) else ():
-        if believed := belief.gap(*tags):
+    gaps = (pair for each in pool.shown for pair in enumerate(each.gaps)) if pool.shows(WHEELS) else ()
+    for n, (tags, length_m, variance) in gaps:
+        if (not n or belief.disputed.issuperset(tags)) and (believed := belief.gap(*tags)):
             sigma_m = np.copysign((variance + believed[1]) ** 0.5, stretch)
             score, whole = (length_m - believed[0]) / sigma_m, stretch * length_m / sigma_m
             if belief.disputed.isdisjoint(tags) or whole / 2 < score < 2 * whole:

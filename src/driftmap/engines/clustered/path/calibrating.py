@@ -40,12 +40,11 @@ _SPAN_BLOCKS, _SPANS = 2, 8  # One fit has 400 steps, and an estimate pools 160 
 _REACH = 48  # Spans, within which it looks for those that have tags.
 _FEWEST_STEPS, _MOST_LANDMARKS = 16, 48  # Of one fit.
 _CHANGE_SIGMAS = 8.0  # Of a step.
+_GAPS = 8  # At most, of a fit, besides its best.
 _NOTE = b"calibration"
 _FAULT = gate(1, 1e-4)  # The price of a moved tag, as a rival to such noise.
 _Noted = list[
-    tuple[
-        int, tuple[int, int, int], list[tuple[list[list[float]], list[float], Gap | None, int, list[float]]]
-    ]
+    tuple[int, tuple[int, int, int], list[tuple[list[list[float]], list[float], list[Gap], int, list[float]]]]
 ]
 
 
@@ -88,7 +87,7 @@ def recall(store: Store, notes: MutableMapping[bytes, bytes]) -> None:
         for first, basis, shown in msgspec.msgpack.decode(notes.pop(_NOTE), type=_Noted):
             store.calibrations[first] = (
                 basis,
-                [Shown(np.array(x), np.array(y), gap, n, np.array(z)) for x, y, gap, n, z in shown],
+                [Shown(np.array(x), np.array(y), gaps, n, np.array(z)) for x, y, gaps, n, z in shown],
             )
 
 
@@ -168,7 +167,7 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints) -> Shown | None:
         moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
     changes = times(chain.steps.roots[1:], np.diff(chain.group.log(chain.steps.values), axis=0))
     jitter = np.log(np.median(changes**2, axis=0) / (2 * gate(1, 0.5) * scale) + TINY)
-    return Shown(moments, gains, _best_gap(fit, giving, scale), len(changes), jitter)
+    return Shown(moments, gains, _gaps(fit, giving, scale), len(changes), jitter)
 
 
 def _by_tilts(store: Store, fit: Fit, without: Floats, scale: float) -> Floats:
@@ -189,11 +188,11 @@ def _by_tilts(store: Store, fit: Fit, without: Floats, scale: float) -> Floats:
     return (moments - without) / scale
 
 
-def _best_gap(fit: Fit, giving: Giving, scale: float) -> Gap | None:
+def _gaps(fit: Fit, giving: Giving, scale: float) -> list[Gap]:
     """With every error free, so that only the camera gives the scale."""
     (count, dim), likely = fit.points.shape, likely_errors(fit.chain.group)
     if count < 2:
-        return None
+        return []
     one, other = np.triu_indices(count, 1)
     lengths = np.linalg.norm(gaps := fit.points[one] - fit.points[other], axis=1)
     moves, spread = giving.of(np.eye(fit.points.size))
@@ -202,10 +201,13 @@ def _best_gap(fit: Fit, giving: Giving, scale: float) -> Gap | None:
     blocks = (spread + moves[:, :-1] @ of_errors @ moves[:, :-1].T).reshape(count, dim, count, dim)
     of_gaps = blocks[one, :, one] + blocks[other, :, other] - 2 * blocks[one, :, other]
     squares = scale * np.einsum("ni,nij,nj->n", gaps, of_gaps, gaps)
-    if not squares[at := int((lengths**4 / np.maximum(squares, TINY)).argmax())] > 0:
-        return None
-    tags, length_m = fit.chain.landmarks, float(np.linalg.norm(points[one[at]] - points[other[at]]))
-    return (int(tags[one[at]]), int(tags[other[at]])), length_m, float(squares[at] / lengths[at] ** 2)
+    best, tags = (lengths**4 / np.maximum(squares, TINY)).argmax(), fit.chain.landmarks.tolist()
+    fitted_m = np.linalg.norm(points[one] - points[other], axis=1).tolist()
+    return [
+        ((tags[one[at]], tags[other[at]]), fitted_m[at], float(squares[at] / lengths[at] ** 2))
+        for at in (best, *np.flatnonzero(other == one + 1)[:: 1 + count // _GAPS])
+        if squares[at] > 0
+    ]
 
 
 def _weighed(fit: Fit) -> tuple[Fit, Giving, float, Floats]:

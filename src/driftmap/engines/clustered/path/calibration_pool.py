@@ -33,7 +33,7 @@ class Shown(NamedTuple):
 
     moments: Floats  # As in a `Giving`, at the variance that suits it best.
     gains: Floats  # By how much each variance lowers twice the negative log likelihood.
-    gap: Gap | None  # The one that shows a scale best.
+    gaps: list[Gap]  # The first shows a scale best.
     steps: int
     jitter: Floats  # By axis: the logarithm of the variance by which each step differs from the next.
 
@@ -58,10 +58,6 @@ class Pool:
         errors = means[np.where(has[:, WHEELS] * has[:, YAW], odds, -np.inf).argmax()]
         yaw_sigma = abs(np.linalg.inv(information[-1])[YAW, YAW]) ** 0.5
         return Calibration(errors * likely, float(yaw_sigma), self._variance, is_sure)
-
-    @property
-    def gaps(self) -> list[Gap]:
-        return [each.gap for each in self.shown if each.gap]
 
     def bounds(self, errors: Floats) -> Floats:
         """How far from those the true ones may be."""

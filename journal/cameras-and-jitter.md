@@ -1,0 +1,63 @@
+# Tag sizes, late cameras, askew inclinometers and jitter
+
+[The first calibration](calibration.md) covered what a robot's last minutes among tags show. Five kinds of error were left, by up to 100 sigma.
+For each, the question was which part the inputs decide. That part is now covered, with the exceptions at the end. The rest is in [limits](limits.md), and the status says how large each error may still be.
+
+## One robot's tag size, in a sum
+
+Its log shows only that camera and wheels disagree, and its terms blame the wheels. After adding, a sum has no residual left to say otherwise.
+
+| option | why not |
+| --- | --- |
+| always cover both blames | wrong wheels are far commoner, and their error bars would be about three times too wide |
+| two more columns in every row, for a test in the belief | it would subtract numbers of 400 that are rounded by 5%, and every fleet pays the bytes |
+| every biased robot floods some of its gaps between tags | about 1 to 4 kbit/s in `deep`, by estimate, for a rare fault |
+| name it and reject its sightings, as from 4% on raw path | its sums would have to be voided, and its path stay raw |
+| **the owner compares its gaps with its belief, and publishes one number** | chosen: a fleet without the fault sends nothing |
+
+A row already says how much of it is from robots that are sure of an error. If there is one such robot, that is its share. Otherwise the sum's account gives its share of the whole, and eight more columns cover how that may vary.
+With three robots on one stretch, 2% went from 17 sigma to 1.2. Of 24 generated shifts with +2% or −3%, 15 named the robot, and were within 3.7 sigma, at 0.8 to 2.2 times the audit's need.
+Eight, in the larger mine, named nobody and were 33 to 83 sigma off. The audit's own estimate asked for no more there, so they count as the lone robot's limit. One was 5.9 sigma off, and one also named a sound peer, by 0.6%.
+Twelve crowded shifts with biased wheels named nobody.
+
+- **Wrong guess: leave disputed tags out.** From 2% on they all are. One gap a fit then missed −8%, so short ones between disputed tags count too. Comparing with both places of such tags blamed a peer with wrong wheels in three shifts of six.
+- **The old test of robots that meet late** settled at 36 s, and its links came up at 60 s. So it tested a lone robot. It now waits for the meeting.
+
+## Odometry that understates its noise
+
+Tags show that slowly: 8 of 18 drives of 70 m were 8 to 15 sigma off. We had taken that for a limit. But the steps themselves differ from each other by ten times their sigma, on every axis alike, and no vehicle shakes so.
+That jitter now gives the variance, unless the tags rule it out. All 18 are within 2.3 sigma, and the estimate is good to about a tenth, where it went in steps of √3.
+Jitter is never an upper bound, since real odometry often states a sideways step of exactly nil.
+
+The audit had allowed such a robot to widen its sightings too, and to count the same noise again as drift. It now allows only what the steps need. Against that need, for a tenth of the noise over 300 m:
+
+| step | tags | poses | tags, for a thirtieth |
+| --- | --- | --- | --- |
+| a term states the steps' own part of each row's variance, with Λ's correlations | 1.48 | 1.15 | 3.25 |
+| rows move by themselves, so that η has the correlations of Λ D⁻¹ Λ | 1.11 | 1.12 | 2.12 |
+| raw pieces send a root of the steps' part, and poses take its exact slope | 0.97 | 0.92 | 1.20 |
+
+A margin of a tenth was then added, for the samples' error. On four drives of 70 m the widest answer that the audit passes fell from 13.1 to 16.2 times the batch's sigma, to 9.7 to 12.1.
+With a margin of 0.15, 45 fresh drives covered 96.7 to 99.8% in their four settings. Those without a conflict were at 1.06 to 1.73 times the need, so short ones can still miss 1.5.
+
+## The rest
+
+**A late camera** was forgotten 3,200 steps after the stop that showed it, and earlier poses were not covered. The lag now goes into the same record, and counts for all that robot's poses until the log rules it out.
+
+**An inclinometer's offset** is two more errors in the owner's fit, shown by turns or by the prior that opens a run. With one tilt a second that takes about 20 mrad, and then the worst miss was 4.5 sigma. One drive with 10 mrad was 8.8 sigma off, within its stated bound.
+
+**Sound sensors in a straight tunnel** had 2.26 times the batch's sigma. We suspected an owner that was sure too early. In fact the belief had inferred a stretch of 0.3% from a four-sigma draw.
+If no owner has seen camera and wheels disagree, a stretch needs both to be wrong alike, so it now costs two errors.
+
+**The cost** is about 1% of the CPU in `underfold` and 2% in `deep`, as the share of the owners' fits. Sums have the same bytes, and raw records in `deep` 0.7% more.
+
+## Why `off_scale.py` and `debiasing.py` stay
+
+Each was switched off. Without the first, six tests fail: at 25% and more the owner's own fit shows nothing, and such sightings must go before any solve.
+Without the second, three fail, in which true surveys lose to biased odometry. It is how the judge uses the calibration, and its one estimate of its own is a stretch between surveys that are all rejected.
+
+## Still open
+
+- An offset that only surveys show is not tried as an explanation. At 8 mrad every sigma grew 3.8 times, and at 15 all four true surveys were rejected. Nor is path covered that was summed before an offset showed. Both need a row's slope for the offset, which depends on the way that each robot faced.
+- Understated odometry can still pass for false steps. Six of 27 generated shifts then had conflicts or disputes, and 4 to 400 times the need.
+- Where a tag size of 2% strains promoted closures, a pose was 45 mm from the batch solution. It is so without any of this work too.
