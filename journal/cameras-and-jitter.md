@@ -49,6 +49,9 @@ With a margin of 0.15, 45 fresh drives covered 96.7 to 99.8% in their four setti
 **Sound sensors in a straight tunnel** had 2.26 times the batch's sigma. We suspected an owner that was sure too early. In fact the belief had inferred a stretch of 0.3% from a four-sigma draw.
 If no owner has seen camera and wheels disagree, a stretch needs both to be wrong alike, so it now costs two errors.
 
+**An owner's own error** made a conflict in `deep` (8 vehicles, seed 72), and error bars three times too wide. One robot's gyro estimate was 2.5 sigmas off, and taking it out strained a loop.
+The belief found the right value, but distrusted it as it does whatever it infers. A change within the owner's stated doubt is now believed, which gives 1.12 times the need.
+
 **The cost** is about 1% of the CPU in `underfold` and 2% in `deep`, as the share of the owners' fits. Sums have the same bytes, and raw records in `deep` 0.7% more.
 
 ## Why `off_scale.py` and `debiasing.py` stay
@@ -60,4 +63,5 @@ Without the second, three fail, in which true surveys lose to biased odometry. I
 
 - An offset that only surveys show is not tried as an explanation. At 8 mrad every sigma grew 3.8 times, and at 15 all four true surveys were rejected. Nor is path covered that was summed before an offset showed. Both need a row's slope for the offset, which depends on the way that each robot faced.
 - Understated odometry can still pass for false steps. Six of 27 generated shifts then had conflicts or disputes, and 4 to 400 times the need.
-- Where a tag size of 2% strains promoted closures, a pose was 45 mm from the batch solution. It is so without any of this work too.
+- Where a tag size of 2 to 3% strains promoted closures, means can miss 1 cm: in 5 of 12 crowded shifts, and by 45 mm in the one that was measured. That one is the same if the robot publishes nothing.
+- A tag size that is 12 to 14% off, on a robot that drove alone, is found neither by its own fits nor by its peers. After they met, means were 8 to 66 cm from the batch. Errors of −8%, 10% and 25% were right.

@@ -35,6 +35,7 @@ _MOST_SLOTS, _FEWEST_ROBOTS, _MOST_ROBOTS = 100_000, 3, 32
 _SAMPLES, _SAMPLED = 48, 1.1  # And a margin on their sigmas, which are good to a tenth.
 _WAVES, _PLACE_M = 4, 50.0  # A robot's part of a sum is much the same over that distance.
 _UNSURE = 1.1**2  # On Σ, where errors are common. It is for the owners' own errors in estimating them.
+_MEASURED = 0.5  # A sigma of so much of a likely error is mostly from measurements.
 _COMMON = 0.1  # Where that share of the path is surely biased, the errors that the rest shows count too.
 
 
@@ -106,7 +107,8 @@ class Miscalibration:
         force = solution.point.force * self._used + bias
 
         # Only the first unknown, the fleet's stretch, has any offsets in the tables.
-        offsets, kinds = _unknowns(stated, of_factors, force[:first], _MOST_SLOTS // self._jacobian.shape[1])
+        most = _MOST_SLOTS // self._jacobian.shape[1]
+        offsets, kinds, robots = _unknowns(stated, of_factors, force[:first], most)
         pulls, of_tables = of_factors @ offsets, self._pull(lengths[:, None])[:, 0]
         loads = np.column_stack([self._jacobian[:first].T @ pulls, self._jacobian.T @ bias])
         loads[:, 0] += self._jacobian.T @ of_tables
@@ -118,6 +120,9 @@ class Miscalibration:
         means, root = _posterior(information / noise, scores / noise, kinds, bool(bias.any()))
         self.correction = Correction(stated.known + offsets @ means, means[0] * _STRETCH, flaws[:, 0])
         self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
+        self.is_unvouched = bool(
+            (np.abs(means) > _leeway(problem, robots)).any()
+        )  # Beyond owners' own doubt.
         self._stretch = stated.likely[:, 0] / _STRETCH
         # By slot: how far that has moved the solution, and then a root of the covariance of that.
         self.moves = np.column_stack([moves @ np.append(means, 1), moves[:, :-1] @ root])
@@ -206,8 +211,8 @@ def _stretched(
     return offsets * stretch.share / _STRETCH
 
 
-def _unknowns(stated: _Stated, information: csr_array, force: Floats, most: int) -> tuple[Floats, Ints]:
-    """Their offsets in the factors, and their kinds. The fleet's come first."""
+def _unknowns(stated: _Stated, information: csr_array, force: Floats, most: int) -> tuple[Floats, Ints, Ints]:
+    """Their offsets in the factors, their kinds, and their robots. The fleet's come first."""
     own, (robots, label) = stated.likely, np.unique(stated.robot, return_inverse=True)
     strain, weight = (
         np.array([np.bincount(label, column, len(robots)) for column in (own * x).T])
@@ -216,7 +221,17 @@ def _unknowns(stated: _Stated, information: csr_array, force: Floats, most: int)
     order = np.argsort(-(strain**2 / (1 + weight)).sum(axis=0), kind="stable")
     chosen = order[weight[-1, order] > 0][: np.clip(most, _FEWEST_ROBOTS, _MOST_ROBOTS)]
     offsets = np.hstack([own, *(own * (label == each)[:, None] for each in chosen.tolist())])
-    return offsets, np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS)
+    return (
+        offsets,
+        np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS),
+        robots[chosen],
+    )
+
+
+def _leeway(problem: Problem, robots: Ints) -> Floats:
+    """By unknown: how far an owner that has measured its gyro's bias may be off in that."""
+    sigmas = {robot: x.yaw_sigma for robot, x in _calibrations(problem).items() if x.yaw_sigma < _MEASURED}
+    return np.kron([0.0, *(sigmas.get(robot, 0.0) for robot in robots.tolist())], [0.0, 0.0, _PRICE**0.5])
 
 
 def _posterior(information: Floats, scores: Floats, kinds: Ints, is_shown: bool) -> tuple[Floats, Floats]:

@@ -127,3 +127,11 @@ def test_errors_that_owners_state_are_taken_out_before_anything_is_judged(monkey
     table.restart(0)
     table.rest()
     assert found and not any(REJECTED in each.inliers.standing.values() for each in found)
+
+
+@pytest.mark.long
+def test_an_owners_error_in_its_gyros_bias_makes_no_conflict():
+    fleet = VirtualFleet(open_source("deep", robots=8, seed=72, overrides={"duration_s": 200}), feed_s=1.0)
+    fleet.run_shift()
+    fleet.settle(30.0)
+    assert converged(fleet).held and not fleet.status(4).conflicts
