@@ -105,8 +105,9 @@ class Statement:
     with_end: tuple[float, ...] = ()  # If it is unsure: its noise's correlations with the log's last pose.
 
 
-# Whether the map has a landmark far from the point from which other landmarks have those offsets.
-RulesOut = Callable[[int, Ints, Floats], bool]
+# Whether the map has a landmark far from a point, given other landmarks' offsets from that, and its sigma.
+RulesOut = Callable[[int, Ints, Floats, float], bool]
+Tied = tuple[Ints, Ints]  # Every landmark of every sound sum, and that sum's name.
 
 
 class Surroundings(Protocol):
@@ -120,9 +121,6 @@ class Surroundings(Protocol):
 
     def holds(self, landmarks: Ints) -> Bools:
         """Which of them any sum holds, wherever it is."""
-
-    def lead_to(self, landmark: int, others: Ints) -> Bools:
-        """From which of the others summed path leads to that one."""
 
 
 class Standing(Protocol):

@@ -8,15 +8,19 @@ from math import ceil, hypot, log2
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
 
 from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.chain.window import Window
-from driftmap.model.arrays import Floats, Ints
+from driftmap.engines.clustered.contract import Tied
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 
 _SIGMAS = 5.0
 _CELL_M, _CELLS, _SIZES = 1.0, 2**17, 2**7  # The grid repeats every 131 km, which can only spare a closure.
 _SIZES_AN_OCTAVE = 7
+UNTIED: Tied = np.empty(0, dtype=np.int64), np.empty(0, dtype=np.int64)
 
 
 class Disc(NamedTuple):
@@ -50,12 +54,13 @@ class Atlas:
         self._ids: Ints = np.empty(0, dtype=np.int64)
         self._places: Floats = np.empty((0, 2))
         self._radii: Floats = np.empty(0)
+        self._tied = UNTIED
         self.is_fresh = False  # The solve is of this step.
         self.is_wanted = False
 
-    def renew(self, tags: Estimates) -> None:
+    def renew(self, tags: Estimates, tied: Tied) -> None:
         tags = tags.where(np.array(tags.frames, dtype=object) == MINE_FRAME)
-        self._ids, self._places = tags.ids, tags.means
+        self._ids, self._places, self._tied = tags.ids, tags.means, tied
         self._radii = _SIGMAS * np.sqrt(np.einsum("nii->n", tags.covariances))
         self.is_fresh, self.is_wanted = True, False
 
@@ -77,18 +82,33 @@ class Atlas:
         ahead = np.linalg.norm(others[others @ (last - first) > 0], axis=1)
         return bool((ahead < 2 * np.linalg.norm(places - last, axis=1).max()).any())
 
-    def rules_out(self, landmark: int, others: Ints, offsets: Floats) -> bool:
-        """Whether each of the others that it has says that the landmark is not that far from it."""
-        own = self.around(np.array([landmark]), 0 * offsets[:1]) if len(others) else None
+    def rules_out(self, landmark: int, others: Ints, offsets: Floats, sigma_m: float) -> bool:
+        """Whether each of the others that it has says that the landmark is not that far from it.
+
+        Sums must have led from them to it by this solve. Otherwise a false prior, step or sighting may be
+        what kept the two apart.
+        """
+        is_tied = self._lead_to(landmark, others)
+        others, offsets = others[is_tied], offsets[is_tied]
+        own = self.around(np.array([landmark]), 0 * offsets[:1], sigma_m) if len(others) else None
         discs = [x for x in map(self.around, others[:, None], offsets[:, None]) if x] if own else []
         return bool(own and len(discs) > 1 and min(map(own.gap_m, discs)) > 0)
 
-    def around(self, landmarks: Ints, offsets: Floats) -> Disc | None:
+    def _lead_to(self, landmark: int, others: Ints) -> Bools:
+        """From which of the others a row of sums leads there, each sharing several with the next."""
+        (ids, columns), (_, rows) = (np.unique(x, return_inverse=True) for x in self._tied)
+        if landmark not in ids:
+            return np.zeros(len(others), np.bool_)
+        has = csr_array((np.ones(len(rows)), (rows, columns)))
+        parts = connected_components(has @ has.T > 1, directed=False)[1][rows]
+        return np.isin(others, ids[columns[np.isin(parts, parts[ids[columns] == landmark])]])
+
+    def around(self, landmarks: Ints, offsets: Floats, sigma_m: float = 0.0) -> Disc | None:
         """A disc with the point from which those landmarks are that far, if any is in the mine's frame."""
         if not (is_known := np.isin(landmarks, self._ids)).any():
             return None
         at = self._ids.searchsorted(landmarks[is_known])
-        radii = self._radii[at] + np.linalg.norm(offsets[is_known], axis=1)
+        radii = self._radii[at] + np.linalg.norm(offsets[is_known], axis=1) + _SIGMAS * sigma_m
         x, y = (round(metres / _CELL_M) % _CELLS for metres in self._places[at[radii.argmin()], :2].tolist())
         return Disc(x, y, min(ceil(_SIZES_AN_OCTAVE * log2(radii.min() / _CELL_M + 1)), _SIZES - 1))
 

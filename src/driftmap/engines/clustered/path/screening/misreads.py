@@ -8,6 +8,7 @@ A glimpse at no tag's spot goes to the judge too, unless all the ground between 
 
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import replace
+from math import hypot
 from typing import NamedTuple
 
 import numpy as np
@@ -85,18 +86,16 @@ def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
 
 
 def _is_elsewhere(chain: Chain, points: Floats, row: int, known: Known) -> bool:
-    """Whether the map has that glimpse's tag far from those tracked around it.
-
-    Sums must lead from them to it. Otherwise a false prior or step may be what keeps the two apart.
-    """
+    """Whether the map has that glimpse's tag far from those tracked around it."""
     ids = chain.sightings.landmarks
     if not (known.rules_out and known.sums and known.sums.holds(ids[[row]])[0]):
         return False
     rows = np.flatnonzero(~glimpses(chain))
     rows = rows[np.abs(rows - row).argsort(kind="stable")]
     rows = rows[np.unique(ids[rows], return_index=True)[1]]
-    rows = rows[known.sums.lead_to(int(ids[row]), ids[rows])]
-    return known.rules_out(int(ids[row]), ids[rows], points[rows] - points[row])
+    sigmas = np.linalg.norm(np.linalg.inv(chain.sightings.roots[row]), axis=1)
+    sigmas[1:] *= chain.sightings.values[row, 0] if chain.sightings.polar[row] else 1.0
+    return known.rules_out(int(ids[row]), ids[rows], points[rows] - points[row], hypot(*sigmas))
 
 
 def _drifts(chain: Chain) -> Floats:
