@@ -29,6 +29,17 @@ A fixed wait fails as the shift goes on. A wait that grows with the shift keeps 
 | one custodian holds a tunnel's pose graph, and floods its marginal | The growth would be on one robot and its keepers. A robot that is cut off from them could not place its own poses within its evidence. Not built |
 | sum a crossing that has no closures, once the map knows both mouths | Helps only fleets that make none, and takes from the judge the steps that nothing else tests. Not built |
 
+**The growth.** Records grow in proportion, by 77 a pass. The solve grows much faster, since closures to random passes make every cross-section of the tunnel one dense block.
+`benchmarks/untagged_passes.py` times one belief for a tunnel of 180 m in space:
+
+| passes | 10 | 20 | 40 | 80 | 160 |
+| --- | --- | --- | --- | --- | --- |
+| records | 693 | 1,468 | 3,009 | 6,092 | 12,245 |
+| one belief, s | 0.11 | 0.36 | 0.76 | 5.1 | 88 |
+
+So promise 4 ends at about 120 passes of one such tunnel, by all vehicles together. This is unsolved, and no proved limit. Owners could keep their own passes and revise closures by letter, at a bounded cost for each.
+But closures are most of such a tunnel's stiffness, so their terms would need a Λ that counts nothing twice, and nobody has found that even [among tags](retiring-closures.md).
+
 **Advice.** Hang tags where there is traffic, so that two are in view at once.
 
 **Test.** `test_old_passes_through_an_untagged_tunnel_retire` is an expected failure.
