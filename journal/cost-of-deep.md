@@ -48,3 +48,9 @@ Six vehicles flooded 18 kB each after the stop, which for a hundred is minutes. 
 | closures between summed poses, which are too strong for a term | 518, of which 258 are within 150 poses of raw path or a start |
 | conditionals, nearly all for those | 1,024 |
 | raw poses with no tag in view, and with some | 24,600 and 2,900 |
+
+## A constant that decided verdicts
+
+Seed 96104, with 8 vehicles, had error bars five times the batch's. Two false closures had proposed a false stretch of odometry, which seemed to save 28 gates, though both stayed out. I first took it for a rule that was too generous.
+But a sum's cost has a constant, here a million gates, and each selection divided its cost by its own scale of noise. Scales that differed by 2 in 100,000 made the 28. The tables' parts are now compared at one scale
+(`tests/outliers/test_cost_beside_sums.py`). Two selections can still differ in that constant if only one has had stated biases taken out, which happens where those are rare.

@@ -36,14 +36,14 @@ def select_despite_odometry(problem: Problem) -> Selection:
         cut = set(rival.cut.tolist())
         claims = [replace(x, is_broken=True) if at in cut else x for at, x in enumerate(problem.claims)]
         other = select_despite_bias(broken := Problem(problem.group, claims))
-        noisier = _noisier(problem, rival)
+        noisier, cost = _noisier(problem, rival), other.cost_beside(best)
         # Closures that no one motion mends are not one false run, though they lie in a row.
         apart = (CLOSURE - FOLLOWER) * (not other.solution.inside[rival.opposed].all())
-        if noisier and noisier.cost + TAG < min(best.cost + apart, other.cost + rival.price + TIE):
+        if noisier and noisier.cost_beside(best) + TAG < min(best.cost + apart, cost + rival.price + TIE):
             best = noisier
             break
         # To leave a frame in two, it must save a whole mistake, and the claims that it failed.
-        may_part = (saved := best.cost - other.cost - rival.price) > CLOSURE and 2 * other.solution.inside[
+        may_part = (saved := best.cost - cost - rival.price) > CLOSURE and 2 * other.solution.inside[
             rival.opposed
         ].sum() > len(rival.opposed)
         if may_part or (saved > 0 and _frames(other) <= _frames(best)):
@@ -51,7 +51,7 @@ def select_despite_odometry(problem: Problem) -> Selection:
             best, problem = other, broken
         else:
             agree = bool(noisier and noisier.solution.inside[rival.opposed].sum() > 1)
-            is_close[rival.cut.tobytes()] = agree or best.cost - other.cost > rival.least
+            is_close[rival.cut.tobytes()] = agree or best.cost - cost > rival.least
     for rival, runners_up in won:
         best = _without(best, rival, runners_up)
     for rival in best.rivals:
