@@ -73,6 +73,7 @@ Over ten modules read accounts, and one that took a short one for whole would co
 
 `test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift` still fails, with 4,164 B after 360 s for 2,655 after 120. Of the difference, 934 B are raw records,
 306 B are accounts, whose rows are mostly copies of surveys, and 230 B are a table that has more digits. Short accounts alone would not pass it.
+It once passed by accident, when the links counted 1,000 B of the longer shift as repeats, so it now weighs what the archive holds. Those raw records are closures of the last half minute: five in one shift, and one in the other.
 
 ## Restarts after a death
 

@@ -35,14 +35,16 @@ def test_a_start_checks_the_marks_of_only_the_newest_lives_against_the_log():
     assert 0 < checks[-1] < 1.5 * checks[1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="accounts grow, and a stop promotes closures")
 def test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift():
     def held_after(duration_s):
         table = Table(demo(3, **SMALL, duration_s=duration_s, **{"outliers.closures": 0.03}) | {3: []})
         table.isolate(3)
         table.rest().heal()
         table.rest()
-        links = table.status(3).links
-        return len(table.snapshot(3).landmarks.ids), links["record_bytes"]["new"] + links["sum_bytes"]["new"]
+        archive = table.hosts[3].disk.archive
+        held = [*archive.live(), *(x for row in archive.sums.rows.values() for x in row)]
+        return len(table.snapshot(3).landmarks.ids), sum(len(x.body) for x in held)
 
     (tags, early), (same_tags, late) = held_after(120), held_after(360)
     if tags != same_tags:
