@@ -25,7 +25,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a run of closures that alone places a path, against one survey on that path | either the run is 30 m off, or the robot is 30 m further on and the survey is off. The claims are the same, with one mistake in each. The means follow the run, which alone makes a frame, and the conflict is listed and covered (`tests/outliers/test_short_runs.py`) |
 | a false survey of a tag that nobody has sighted, or a false prior that nothing checks | hang the tag where the survey says, or move the robot and all that it alone saw. Every log is the same to the byte, and there the anchor is true and wide error bars are inflated. The answer says so: [`protection_m`](protection-levels.md) is null |
 | two false surveys that agree, against one true prior | move the path and its tags to the surveys. The data are the same, the surveys are true and the prior is false, which is one mistake for two. `protection_m` is null for every place |
-| a prior or step whose one witness is a tag, or a lone sighting over 10 m from its tag | move the robot, and all that it alone saw, until that witness fits. The claims are the same, and the prior is false where before the tag had moved or the id was junk. Those happen daily, and a cover for each would blur a sound map by up to the mine's length. The tag is `disputed` or the sighting rejected, and `protection_m` is null (`tests/outliers/test_silent_losses.py`) |
+| a prior or step whose one witness is a tag, a run of up to four closures, or a lone sighting over 10 m from its tag | move the robot, and all that it alone saw, until that witness fits. The claims are the same, and the prior is false where before the tag had moved, the run was false or the id was junk. Those happen daily, and a cover for each would blur a sound map by up to the mine's length. The tag is `disputed` or the others are rejected, and `protection_m` is null (`tests/outliers/test_silent_losses.py`) |
 | two false surveys, of which nothing else checks one | without the witness that they drive out, the data are those of a mine in which that one is true, and which has no more mistakes. Every tag is within its `protection_m` (the same file) |
 | a lone wrong id in a file whose tracks have tails as long | it is, to the byte, the file in which that sighting is one more of those, and whose user wants its optimum. A note names the line and `sightings=judged` (`tests/formats/test_lone_wrong_ids.py`) |
 | a misread id that release 0.3.0 has summed, while nobody surveys or passes the real tag | hang a small mark with that id at its host's spot, and let the camera read it in those three looks. Every log and sum is the same to the byte, and there the tag is real. Today's screening bets on the misreading unless one look has both ids, but a sum has no looks, so the same bet on sums would delete real marks from stored maps. The status names it under `lookalikes` (`tests/engines/clustered/release_0_3/test_misread_ids.py`) |

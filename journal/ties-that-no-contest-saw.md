@@ -31,6 +31,17 @@ At first the cover went along the anchor's least checked axis alone, as before. 
 
 The other misses in 2,400 such mines with one mistake (6) are a prior or step whose one witness is a tag that may have moved or been misread. Those, and two false surveys, are [limits](limits.md).
 
+**On 1,200 mines that we had not looked at,** with one false prior or survey, 13 still missed. Five of those were ties, each with a cause of its own.
+
+| mine | miss | cause |
+| --- | --- | --- |
+| 2D 7041 | 64 | the rejected step began in the mine's frame, and only its far end was looked at |
+| 2D 7146 | 41 | the survey of a tag with one sighting is in without a test, and nobody proposed that sighting |
+| 2D 7257 | 55 | the prior passed the linear test, but with a χ² that a real swing doesn't have, and so was not tried. Trying even those that fail it made a conflict of a plain rejection |
+| 3D 7157, 2D 7026 | 22, 11 | the survey of a disputed tag has no price, so its tie was dropped as too slight. The second is a conflict now, but still 6.1 sigma off |
+
+The other eight are an anchor against one tag, or against a run of up to four closures, and lose by design.
+
 A false prior also beat two true surveys in space (`tilts` 5113), since two surveys leave a roll open, and only a step could lose to a rival that parts its frame. An anchor now can too, if that saves a whole mistake.
 What has lost so is barred before any tag's place is chosen. In the old order a true survey was thrown out first, by sightings that the losing step had misplaced.
 
@@ -49,6 +60,7 @@ Screening found a spin of 20 cm, and then let it pass, since rejecting the steps
 
 The 8.3 had a cause of its own. Many doubtful steps in a row were all thrown out, and came back only after the contest had ended. They now come back before it. That covered those drives, but far too widely, hence the last row.
 With dense sightings, the wider doubt took spins of 20 and 30 cm from 4.6 and 5.3 sigma to 2.8 and 3.0. A spin that shows by under six sigma is still taken for noise: 15 cm left a pose 4.7 sigma off.
+On MRCLAM's five logs, 200 steps are now in doubt, for 86. In the first third of that set this lists two more conflicts, and moves the tags' median sigma from 47.2 to 47.3 mm.
 
 ## Search seeds
 

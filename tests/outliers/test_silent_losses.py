@@ -23,12 +23,20 @@ from tests.outliers.test_stands import edge
         (3, 5196, ["survey"]),
         (3, 5149, ["prior"]),
         (3, 5164, ["prior"]),
+        (2, 7041, ["prior"]),
+        (2, 7146, ["survey"]),
+        (2, 7257, ["prior"]),
     ],
 )
 def test_error_bars_cover_the_truth_where_a_true_claim_is_rejected(dim, seed, mistakes):
     claims, false, tags = worlds.world(GROUPS[dim], seed, mistakes)
     belief = Graph(GROUPS[dim], claims).belief()
     assert belief.rejected <= false or worlds.worst_sigmas(belief, tags) < 6
+
+
+def test_they_do_where_a_false_survey_has_its_tag_disputed():
+    claims, _, tags = worlds.world(GROUPS[3], 7157, ["survey"])
+    assert worlds.worst_sigmas(belief_of(GROUPS[3], claims), tags) < 6
 
 
 def levels_m(belief, tags):
@@ -38,7 +46,16 @@ def levels_m(belief, tags):
 
 @pytest.mark.parametrize("seed", range(5000, 5060, 3))
 def test_with_two_false_surveys_every_tag_is_within_its_protection_level(group, seed):
-    claims, _, tags = worlds.world(group, seed, ["survey", "survey"])
+    assert_protected(group, seed, ["survey", "survey"])
+
+
+@pytest.mark.parametrize(("dim", "seed"), [(2, 7024), (2, 7026), (3, 7114), (3, 7179)])
+def test_so_it_is_where_a_false_survey_beats_a_short_run_or_a_track(dim, seed):
+    assert_protected(GROUPS[dim], seed, ["survey"])
+
+
+def assert_protected(group, seed, mistakes):
+    claims, _, tags = worlds.world(group, seed, mistakes)
     found = (belief := belief_of(group, claims)).map()
     for tag, frame, mean, covariance in zip(
         found.ids, found.frames, found.means, found.covariances, strict=True

@@ -68,7 +68,7 @@ class _Hinges:
         self._pairs = pairs[:, (frames[0] != frames[1]) & (frames != NOWHERE).all(axis=0)]
 
     def around(self, claim: Claim) -> Ints:
-        """The mine's landmarks from which its local frames hang, if it counts as much as an anchor."""
+        """The mine's nodes that it names or that its local frames hang from, if it counts like an anchor."""
         x, keys, frames = claim.factor, self._keys, self._frames[self._pairs]
         if not x or claim.kind is not Kind.DOUBTFUL or not (x.landmarks or claim.odometry):
             return self._pairs[0, :0]
@@ -81,7 +81,7 @@ class _Hinges:
             return self._pairs[0, :0]
         links = np.hstack([frames[:, frames[0] > 0], [own, np.roll(own, 1)]])
         chain = forest.joined(np.arange(len(self._frames)), *links)
-        found = np.append(self._pairs[0, chain[frames[1]] == chain[own[0]]], nodes[1])
+        found = np.append(self._pairs[0, chain[frames[1]] == chain[own[0]]], nodes[nodes > 0])
         return found[self._frames[found] == 0]
 
     def _is_far(self, sighting: Claim, pose: int, tag: int) -> bool:
@@ -94,7 +94,7 @@ class _Hinges:
         gaps_m = np.abs(np.subtract(*np.linalg.norm(self.points[shared] - ends, axis=2)))
         return not len(gaps_m) or bool(gaps_m.max() > IN_VIEW_M)
 
-    def unchecked(self, landmarks: Ints) -> Ints:
+    def unchecked(self, nodes: Ints) -> Ints:
         """The anchors without which too few would be left to check where one of those is."""
         problem, inside = self._solution.problem, self._solution.inside
         is_anchor = inside & (problem.anchor == 0) & problem.of_kind(Kind.DOUBTFUL)
@@ -105,5 +105,5 @@ class _Hinges:
         anchors = np.flatnonzero(is_anchor)
         own, rows = part[problem.end_node[problem.end_start[anchors]]], problem.claim_rows[anchors]
         return anchors[
-            np.isin(own, part[landmarks]) & (np.bincount(own, rows)[own] - rows <= problem.group.dof)
+            np.isin(own, part[nodes]) & (np.bincount(own, rows)[own] - rows <= problem.group.dof)
         ]
