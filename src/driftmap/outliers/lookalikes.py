@@ -24,6 +24,7 @@ def lookalikes(selection: Selection) -> list[tuple[int, int]]:
     if not len(pairs := pairs[frames[pairs[:, 0]] == frames[pairs[:, 1]]]):
         return []
     holds = selection.solution.inside[problem.end_claim] & ~problem.borrowed
+    holds &= np.isin(problem.end_node, pairs)
     ends = np.flatnonzero(holds & problem.of_kind(Kind.SUM)[problem.end_claim])
     summed = np.bincount(problem.end_node[ends], Ends(problem).own_information(ends), len(frames))
     holds[ends], pairs = False, np.vstack([pairs, pairs[:, ::-1]])

@@ -68,7 +68,7 @@ class _Hinges:
         self._pairs = pairs[:, (frames[0] != frames[1]) & (frames != NOWHERE).all(axis=0)]
 
     def around(self, claim: Claim) -> Ints:
-        """The mine's nodes that it names or that its local frames hang from, if it counts like an anchor."""
+        """The mine's nodes that it names or hangs from, if it counts as much as an anchor."""
         x, keys, frames = claim.factor, self._keys, self._frames[self._pairs]
         if not x or claim.kind is not Kind.DOUBTFUL or not (x.landmarks or claim.odometry):
             return self._pairs[0, :0]
@@ -104,6 +104,4 @@ class _Hinges:
         )
         anchors = np.flatnonzero(is_anchor)
         own, rows = part[problem.end_node[problem.end_start[anchors]]], problem.claim_rows[anchors]
-        return anchors[
-            np.isin(own, part[nodes]) & (np.bincount(own, rows)[own] - rows <= problem.group.dof)
-        ]
+        return anchors[np.isin(own, part[nodes]) & (np.bincount(own, rows)[own] - rows <= problem.group.dof)]
