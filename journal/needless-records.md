@@ -48,7 +48,8 @@ It now leaves out what has been found misread and can't be true. One robot's pat
 With no sums at hand the same path was summed, so my first search for such pieces found none. The test is `test_misreads_leave_nothing.py`.
 
 In 40 further robot-hours at 0.4%, two single sightings stayed raw, each with its pin. Noise had put one four sigmas off its tag, so that it passed for a neighbour, as one in 10,000 does. The sums
-have its id elsewhere, and that now decides. The other had the id of a tag under a metre away, which was read in the same look. Both are now rejected.
+have its id elsewhere, and that now decides. The other had the id of a tag under a metre away, which was in view too. Both are now rejected. I first asked for a reading in the same look,
+and another mine then left three in nine robot-hours, just before that tag came into view. Its track is now compared in sigmas, and not by the metre.
 
 ## False closures at dead ends
 

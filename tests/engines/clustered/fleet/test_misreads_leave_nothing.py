@@ -1,6 +1,7 @@
 """Misread ids are rejected inside terms. They must not keep the path around them raw."""
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.path.screening import misreads
@@ -36,9 +37,10 @@ def test_one_that_noise_has_put_beside_its_tag_is_rejected_if_the_sums_have_that
     assert rejected(log, misreads.Known(Elsewhere())) == [seq]
 
 
-def test_one_with_the_id_of_a_close_neighbour_is_rejected_if_that_is_read_in_the_same_look():
+@pytest.mark.parametrize("in_view_from", [0, 110])
+def test_one_with_the_id_of_a_close_neighbour_is_rejected_if_that_is_tracked_meanwhile(in_view_from):
     log = drive(2, 200)
-    seen = (m for m in log if isinstance(m, Sighting) and m.landmark == 1)
+    seen = (m for m in log if isinstance(m, Sighting) and m.landmark == 1 and m.pose >= in_view_from)
     neighbour = [replace(m, landmark=40, value=[m.value[0] + 0.7, m.value[1]]) for m in seen]
     log = renumbered(sorted([*log, *neighbour], key=lambda m: m.t))
     seq = misread(log, 100, 1, 40)

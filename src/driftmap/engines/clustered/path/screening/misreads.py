@@ -73,11 +73,13 @@ def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
     for rows in (at[alike] for alike in batches(chain.tracks[at] * len(chain.landmarks) + hosts[at])):
         track = chain.tracks[rows[:1]]
         if not is_beside[rows[0]]:
-            may_be_true[rows] = _is_borne_out(chain, points, hosts, rows, known)
+            may_be_true[rows] = _is_borne_out(chain, points, variances, hosts, rows, known)
         elif (
             chain.track_lengths[track[0]] == 1 and known.sums and known.sums.holds(chain.landmarks[track])[0]
         ):
-            out[rows] = not _is_borne_out(chain, points, hosts, rows, known)  # Noise may have put it aside.
+            out[rows] = not _is_borne_out(
+                chain, points, variances, hosts, rows, known
+            )  # Noise may have put it aside.
         else:
             out[rows] = False
     for row in np.flatnonzero(glimpses(chain) & ~out).tolist():
@@ -108,13 +110,16 @@ def _drifts(chain: Chain) -> Floats:
     return step[:dim].sum() + step[dim:].sum() * ranges**2
 
 
-def _is_borne_out(chain: Chain, points: Floats, hosts: Ints, rows: Ints, known: Known) -> bool:
+def _is_borne_out(
+    chain: Chain, points: Floats, variances: Floats, hosts: Ints, rows: Ints, known: Known
+) -> bool:
     """Whether there is other evidence of that id beside that tag, and none puts it elsewhere."""
     track, host = chain.tracks[rows[0]], hosts[rows[0]]
     distances = np.linalg.norm(points - points[rows[0]], axis=1)
     own = np.flatnonzero((chain.tracks == track) & (hosts < 0))
-    is_read_twice = np.isin(chain.seen_from[rows], chain.seen_from[own]).all()
-    if len(own) >= SHORTEST_TRACK and (is_read_twice or distances[own].min() > OTHER_SPOT_M):
+    drifts = _drifts(chain)[own] * np.abs(chain.seen_from[own] - chain.seen_from[rows[0]])
+    reach_m = np.sqrt(_IN_ITS_PLACE * (variances[own] + variances[rows[0]] + drifts)).clip(max=OTHER_SPOT_M)
+    if len(own) >= SHORTEST_TRACK and (distances[own] > reach_m).all():
         return False
     pair = chain.landmarks[[track, host]]
     if known.sums and known.sums.holds(pair[:1])[0]:
