@@ -1,7 +1,7 @@
 # Ties that were lost in silence
 
 **Problem.** After [the one cost](one-cost.md), a true measurement could still be rejected with no conflict, though a rival with as few mistakes would have kept it. Each case was a price that lumped a common
-mistake with a rare one, or a rival that nobody proposed. No judge was added.
+mistake with a rare one, or a rival that nobody proposed. No judge was added. [A later entry](ties-that-no-contest-saw.md) mends the slide, the hinges and the sparse spins that are left below.
 
 ## Tags against anchors
 

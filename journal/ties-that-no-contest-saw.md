@@ -71,3 +71,11 @@ On MRCLAM's five logs, 200 steps are now in doubt, for 86. In the first third of
 | `tilts` 5014 | it passed already | frozen |
 | 9300815 | of three poses, one covered a false prior, and one a last step that leapt by 34 cm with no sighting after it. That was a true change of direction, but a skid has the same data | the audit's median now leaves out such poses, if they are within twice that gap |
 | 9500431 | two terms shared two tags, so both were doubted, and the later term swung to a moved tag. But their joint ties them | a table that a joint ties is not doubted so |
+
+Two seeds with a moved tag were no verdicts at all. 9400284 has since passed, for no reason that we traced. 9300511 is still 10.2 mm off: by its accounts, a wiped robot made a joint for path whose earlier joint it had not summed,
+and a peer uses that beside the first life's sum, which has both.
+
+## Cost, and a fresh search
+
+On `underfold` with 8 robots for 90 s, the new checks and the whole test for spins took 0.05 s of 68 s of CPU. No spin was found, and no hinge was tried.
+Of 450 fresh small schedules with false measurements (120 with tilts, 90 with check surveys and 50 with dead odometry), two failed, and neither by a verdict: the cover for calibration in 9511252, and a variance at a restart in `tilts` 9511160.
