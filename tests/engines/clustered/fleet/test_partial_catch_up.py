@@ -45,11 +45,11 @@ def test_a_raw_step_is_not_used_while_its_pin_lacks_the_pin_that_it_is_given():
     assert lost(before, table.snapshot(2)) == {}
 
 
-def after_a_stop(seed):
+def after_a_stop(seed, poses=(239, 259), noise=0):
     """Robot 2 holds a closure at the end of the path, and then the sums of the path beyond."""
-    logs = {robot: located(900, robot, **SPARSE) for robot in range(2)}
+    logs = {robot: located(900, robot + noise, **SPARSE) for robot in range(2)}
     table = Table({robot: [m for m in log if m.t < 13] for robot, log in logs.items()} | {2: []})
-    table.rest().give(0, [tight(pose) for pose in (239, 259)])
+    table.rest().give(0, [tight(pose) for pose in poses])
     table.rest().isolate(2)
     for robot, log in logs.items():
         table.give(robot, [replace(m, t=m.t + table.now_s - 13) for m in log if m.t >= 13])
@@ -59,6 +59,10 @@ def after_a_stop(seed):
 @pytest.mark.parametrize("seed", [1, 2])
 def test_a_conditional_is_not_used_beside_path_that_it_knows_nothing_of(seed):
     assert_each_is_right(*after_a_stop(seed))
+
+
+def test_nor_is_one_further_from_the_end_if_the_tunnel_beyond_would_follow_its_pin():
+    assert_each_is_right(*after_a_stop(9, [200], noise=18))
 
 
 def test_the_closure_on_it_stays_in_the_evidence_meanwhile():
