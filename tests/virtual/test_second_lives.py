@@ -75,6 +75,10 @@ def test_nor_does_it_if_that_path_is_in_a_sum(monkeypatch):
     require_no_violation(second_lives(81386))
 
 
+def test_a_relic_that_has_given_way_may_still_list_a_survey():
+    require_no_violation(second_lives(83068))
+
+
 def test_a_tight_closure_six_poses_from_the_end_of_an_old_disk_is_used():
     require_no_violation(CASES[9303494])
 
