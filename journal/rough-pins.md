@@ -32,8 +32,9 @@ That is one draw, raw and summed alike, and the least sigma ratio was 1.049 in a
   The bound now adds twice the root of the two shares' product, for pins near enough to be correlated. No run had shown it.
 - It leaves out how the lost path would change the pin's gains on the tags. I estimate 3% of a variance at the limit, and the table shows nothing of it.
   That was wrong about means, where the later path leads on to tags that the pin isn't given. A closure that pulls at the pin should turn that whole tunnel. With no fault at all, a robot in
-  catch-up had a tag 60 mm off. The bound now adds the *drag*: what every answer does if the next tags follow the pin rigidly, as far as the map lets them. In four such cases it was 8 to 26 mm, for
-  real errors of 8 to 60. So it is an estimate, and no bound; the limit, a quarter of the promise, is its margin.
+  catch-up had a tag 60 mm off. The bound now adds the *drag*: what every answer does if the next tags follow the pin rigidly, as far as the map lets them.
+  Scaled by the pin's fading alone, it was 8 to 26 mm for real errors of 8 to 60, since the last pose is looser than the pin. So it takes four times that share. Among dense tags it was 3.4 mm for a real 0.1:
+  no record says how soon the later path saw the next tags.
 - Raw path is tied to summed path at a pin too, and lost one step for want of it (schedule 126). A step that one life had doubted was no link for a stand-in (289).
 - An owner with a short log places its own poses by that log, and not by a rough pin.
 
