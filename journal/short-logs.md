@@ -79,4 +79,10 @@ beyond the log, rested on it. In 60744 the next one then overlapped the other te
 
 Now no term gives way to another life's sum while any is beyond both the log and the sums, and such an owner chooses among its tellings as its peers do. Keeping more relics at the peers would have mended only the first.
 
+## Two lives' joints on one short piece
+
+In 9300511 a wiped robot took its last three poses for new, and left the step before them raw. Its next joint was made from those three alone. But its first life had summed that step, so beliefs used two joints
+that each knew nothing of the other, and a tag was 10.2 mm off. A joint now stays raw if it would feel a step that an earlier life may have summed, by a correlation of 0.05. That is one more raw step, and only after a short piece.
+Doubting the whole of a bulk post would seal all the path of a fast feed. A small drive gives the same two joints, but only 0.1 mm of error, so we have not shown that nothing else had a part in that schedule.
+
 **Tests.** `fleet/test_short_logs.py`, `fleet/test_far_sightings.py` and `test_remainder.py` under `tests/engines/clustered/`, and `tests/virtual/test_second_lives.py`.

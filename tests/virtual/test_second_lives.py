@@ -4,6 +4,7 @@ import pytest
 
 from driftmap.engines.clustered.sums import delivery, keeping
 from driftmap.virtual.aims import second_lives
+from driftmap.virtual.trial import case_for
 from tests.virtual.test_search import cases_in, require_no_violation
 
 CASES = {case.world.seed: case for case in cases_in("found_cases.json", "second_lives.json")}
@@ -77,6 +78,11 @@ def test_nor_does_it_if_that_path_is_in_a_sum(monkeypatch):
 
 def test_a_relic_that_has_given_way_may_still_list_a_survey():
     require_no_violation(second_lives(83068))
+
+
+@pytest.mark.long
+def test_two_lives_joints_do_not_meet_across_a_short_piece():
+    require_no_violation(case_for(9300511))
 
 
 def test_a_tight_closure_six_poses_from_the_end_of_an_old_disk_is_used():

@@ -12,6 +12,7 @@ from driftmap.virtual.trial import Trial
 from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure, located
+from tests.engines.clustered.fleet.test_partial_catch_up import SPARSE
 from tests.virtual.test_search import cases_in, require_no_violation
 
 SHORT_LOGS = cases_in("short_log_and_sealed_sum.json")
@@ -114,3 +115,25 @@ def test_a_relic_gives_way_to_a_longer_one():
         table.engine(1).absorb(Change([], [flooded]))
     table.engine(1).step(table.now_s, Reach({1: 0}))
     assert table.engine(1)._mapper.solving.coverage().ranges(0).tolist() == [[1, log[-1].seq]]
+
+
+def test_no_joint_is_made_without_a_step_nearby_that_an_earlier_life_has_summed():
+    """The second life takes its last few poses for new, and leaves the step before them raw."""
+    log, stop_t = located(700, 1, **SPARSE), 16.5
+    table = Table({0: [m for m in log if m.t < stop_t], 1: [], 2: []})
+    table.isolate(2)
+    table.rest().give(1, [replace(m, t=m.t + table.now_s) for m in located(200, 9, **SPARSE)])
+    table.rest().isolate(0)
+    table.wipe(0)
+    table.restart(0)
+    table.run_for(10.0)
+    table.heal()
+    table.partition({1})
+    table.run_for(10.0)
+    table.give(0, [replace(m, t=m.t + table.now_s - stop_t) for m in log if m.t >= stop_t])
+    table.rest().give(2, [replace(m, t=m.t + table.now_s) for m in located(150, 8, 16.0, **SPARSE)])
+    table.rest().heal()
+    table.run_for(15.0)
+    table.rest().assert_exact()
+    steps = [m.seq for m in log if getattr(m, "to", 0) in (300, 330)]
+    assert [table.engine(1)._mapper._holdings.has(0, seq, seq) for seq in steps] == [True, False]
