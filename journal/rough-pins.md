@@ -34,7 +34,8 @@ That is one draw, raw and summed alike, and the least sigma ratio was 1.049 in a
   That was wrong about means, where the later path leads on to tags that the pin isn't given. A closure that pulls at the pin should turn that whole tunnel. With no fault at all, a robot in
   catch-up had a tag 60 mm off. The bound now adds the *drag*: what every answer does if the next tags follow the pin rigidly, as far as the map lets them.
   Scaled by the pin's fading alone, it was 8 to 26 mm for real errors of 8 to 60, since the last pose is looser than the pin. So it takes four times that share. Among dense tags it was 3.4 mm for a real 0.1:
-  no record says how soon the later path saw the next tags.
+  no record says how soon the later path saw the next tags. Letting those tags give way by as many sigmas as the pin lost path in cases 126 and 13000876. Giving them no more than the pin's force
+  is a third of that, 3 to 10 mm there for a real 0.4, and both pass. A schedule with stronger closures may still leave path out for it.
 - Raw path is tied to summed path at a pin too, and lost one step for want of it (schedule 126). A step that one life had doubted was no link for a stand-in (289).
 - An owner with a short log places its own poses by that log, and not by a rough pin.
 
