@@ -21,12 +21,14 @@ Eight, in the larger mine, named nobody and were 33 to 83 sigma off. The audit's
 Twelve crowded shifts with biased wheels named nobody.
 
 - **Wrong guess: leave disputed tags out.** From 2% on they all are. One gap a fit then missed −8%, so short ones between disputed tags count too. Comparing with both places of such tags blamed a peer with wrong wheels in three shifts of six.
+- **Revising the number both ways** uncovered the earlier path after a repair, by 21 sigma. It now only grows.
 - **The old test of robots that meet late** settled at 36 s, and its links came up at 60 s. So it tested a lone robot. It now waits for the meeting.
 
 ## Odometry that understates its noise
 
 Tags show that slowly: 8 of 18 drives of 70 m were 8 to 15 sigma off. We had taken that for a limit. But the steps themselves differ from each other by ten times their sigma, on every axis alike, and no vehicle shakes so.
 That jitter now gives the variance, unless the tags rule it out. All 18 are within 2.3 sigma, and the estimate is good to about a tenth, where it went in steps of √3.
+We were wrong that no vehicle shakes so: on a rough floor, 11 of 40 sound drives were widened. But shaking doesn't add up, so jitter must now show over seven steps too. Then none of the 40 is widened, and the 18 are within 2.7 sigma.
 Jitter is never an upper bound, since real odometry often states a sideways step of exactly nil.
 
 The audit had allowed such a robot to widen its sightings too, and to count the same noise again as drift. It now allows only what the steps need. Against that need, for a tenth of the noise over 300 m:
@@ -54,6 +56,17 @@ The belief found the right value, but distrusted it as it does whatever it infer
 
 **The cost** is about 1% of the CPU in `underfold` and 2% in `deep`, as the share of the owners' fits. Sums have the same bytes, and raw records in `deep` 0.7% more.
 
+## Coverage afterwards
+
+`python benchmarks/calibration.py --first 5000` at f539783 gave these, for 20 seeds that were not tuned on. The sound and fleet rows were run in 2D only.
+
+| mine | drawn: covered, and the most over the need | fleet | sound: sigma over the batch's |
+| --- | --- | --- | --- |
+| 2D, tags 8 m apart | 98.3%, 1.19 | 97.9%, 1.19 | 1.05 |
+| 2D, tags 25 m apart | 97.5%, 1.17 | 99.0%, 1.18 | 1.05 |
+| 3D, tags 8 m apart | 99.2%, 1.20 | | |
+| 3D, tags 25 m apart | 98.2%, 1.20 | | |
+
 ## Why `off_scale.py` and `debiasing.py` stay
 
 Each was switched off. Without the first, six tests fail: at 25% and more the owner's own fit shows nothing, and such sightings must go before any solve.
@@ -62,6 +75,8 @@ Without the second, three fail, in which true surveys lose to biased odometry. I
 ## Still open
 
 - An offset that only surveys show is not tried as an explanation. At 8 mrad every sigma grew 3.8 times, and at 15 all four true surveys were rejected. Nor is path covered that was summed before an offset showed. Both need a row's slope for the offset, which depends on the way that each robot faced.
+- A late camera that only surveys, closures or peers show is not found, nor is a robot whose camera and wheels are off alike.
+- On 4 of 18 short drives that understate their noise, poses have 1.5 to 1.6 times the need. Without the margin it was 2, but we kept that for coverage.
 - Understated odometry can still pass for false steps. Six of 27 generated shifts then had conflicts or disputes, and 4 to 400 times the need.
 - Where a tag size of 2 to 3% strains promoted closures, means can miss 1 cm: in 5 of 12 crowded shifts, and by 45 mm in the one that was measured. That one is the same if the robot publishes nothing.
 - A tag size that is 12 to 14% off, on a robot that drove alone, is found neither by its own fits nor by its peers. After they met, means were 8 to 66 cm from the batch. Errors of −8%, 10% and 25% were right.

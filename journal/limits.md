@@ -18,7 +18,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
 | a bias of wheels or gyro that too few tags have shown | with no tags, a straight drive on a biased gyro is, byte for byte, an arc on a sound one, where error bars over 1.2 times the batch's are inflated. After 10 s of tags a bias of 0.1°/s is about one sigma of its estimate. The two kinds of log then differ by 0.17 in total variation, so a rule that widens half of the biased drives widens a third of the sound ones. The status's `calibration` bounds what is left, or says null (`test_calibration_limits.py`, as for the next three) |
-| a camera that is late, on a vehicle that has never changed its speed or its turn | steps and sightings are exactly those of a vehicle one step behind. There its prior and the closures name a pose that is one off, as a clock's offset makes them, and it is they that are false. `camera_lag_poses` has no bound |
+| a camera that is late, on a vehicle that has never changed its speed or its turn, and has only its prior to go by | steps and sightings are exactly those of a vehicle one step behind. There the prior is one step off, or all the tags are. `camera_lag_poses` has no bound |
 | a wrong tag size on a robot that shares no ground, and has one anchor | seeing every tag 5% too far gives the log of wheels that are 5% short, in a mine that is 5% larger. Covering both would inflate the commoner case. `wheel_scale` says which was chosen |
 | an inclinometer's offset, on a straight drive that nothing else levels | the log is that of a ramp of that slope. `tilt_pitch_rad` has no bound |
 | a false measurement that nothing contradicts | the data are those of a mine in which it is true |

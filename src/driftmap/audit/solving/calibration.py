@@ -175,6 +175,9 @@ def _jitter(problem: Problem) -> float:
         return 0.0
     changes = np.einsum("nij,nj->ni", runs[0].root[1:], np.diff(problem.group.log(runs[0].value), axis=0))
     variances = (np.median(np.abs(changes), axis=0) / ndtri(0.75)) ** 2 / 2
+    tens = changes.cumsum(axis=0)[len(changes) % 10 :].reshape(-1, 10, changes.shape[1]).sum(axis=1)
+    if (np.median(np.abs(np.diff(tens, axis=0))) / ndtri(0.75)) ** 2 / 20 < variances.mean() / 3:
+        return 0.0  # It doesn't add up over ten steps, so the vehicle shakes.
     return float(variances.mean()) if variances.max() < 4 * variances.min() else 0.0
 
 

@@ -102,3 +102,9 @@ def test_a_size_that_is_an_eighth_off_is_covered_once_the_robots_meet():
     table = Table(logs_with(too_far, 0.88, own_poses=700), links)
     table.run_for(61.0)
     assert all(each.near for each in table.rest().findings()) and worst_sigmas(table) < 6
+
+
+def test_earlier_path_stays_covered_after_the_size_is_put_right():
+    logs = logs_with(too_far, 1.0, 900, 2000, reach_m=7.0)
+    own = too_far([m for m in logs[2] if m.t < 40], 1.02) + [m for m in logs[2] if m.t >= 40]
+    assert worst_sigmas(Table({0: logs[0], 2: own}).rest()) < 6

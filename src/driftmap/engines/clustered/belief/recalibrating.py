@@ -24,7 +24,8 @@ _NEWS = 0.25  # Of an error. A smaller change in it is not published.
 def camera_of(pool: Pool, belief: Belief, said: Camera) -> Camera:
     """As it has `said`, unless there is news."""
     known, (stretch, lag) = pool.calibration, said
-    if known.is_sure and _blames_camera(pool, belief):
+    # A stretch never shrinks, since a repair leaves the earlier path as it is.
+    if known.is_sure and abs(known.errors[WHEELS]) > abs(stretch) and _blames_camera(pool, belief):
         stretch = _revised(stretch, round(float(-known.errors[WHEELS]), 4))
     if known.is_sure and known.errors[LAG]:
         lag = _revised(lag, round(float(known.errors[LAG]), 4))

@@ -40,6 +40,7 @@ _SPAN_BLOCKS, _SPANS = 2, 8  # One fit has 400 steps, and an estimate pools 160 
 _REACH = 48  # Spans, within which it looks for those that have tags.
 _FEWEST_STEPS, _MOST_LANDMARKS = 16, 48  # Of one fit.
 _CHANGE_SIGMAS = 8.0  # Of a step.
+_STRIDE = 7  # Steps, over which noise adds up and a vehicle's shaking doesn't.
 _GAPS = 8  # At most, of a fit, besides its best.
 _NOTE = b"calibration"
 _FAULT = gate(1, 1e-4)  # The price of a moved tag, as a rival to such noise.
@@ -165,9 +166,17 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints) -> Shown | None:
     # At a steady speed only noise would speak of a lag, and falsely if it is not as stated.
     if np.ptp(times(chain.steps.roots, Sensitivity(fit).moves), axis=0).max() < _CHANGE_SIGMAS:
         moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
-    changes = times(chain.steps.roots[1:], np.diff(chain.group.log(chain.steps.values), axis=0))
-    jitter = np.log(np.median(changes**2, axis=0) / (2 * gate(1, 0.5) * scale) + TINY)
-    return Shown(moments, gains, _gaps(fit, giving, scale), len(changes), jitter)
+    jitter = np.append(_jitter(chain, 1), _jitter(chain, _STRIDE)) - np.log(scale)
+    return Shown(moments, gains, _gaps(fit, giving, scale), len(chain.steps) - 1, jitter)
+
+
+def _jitter(chain: Chain, steps: int) -> Floats:
+    """See `Shown`. It compares so many steps with as many that follow."""
+    way = np.cumsum(chain.group.log(chain.steps.values), axis=0)
+    changes = times(
+        chain.steps.roots[steps:-steps], way[2 * steps :] - 2 * way[steps:-steps] + way[: -2 * steps]
+    )
+    return np.asarray(np.log(np.median(changes**2, axis=0) / (2 * steps * gate(1, 0.5)) + TINY))
 
 
 def _by_tilts(store: Store, fit: Fit, without: Floats, scale: float) -> Floats:

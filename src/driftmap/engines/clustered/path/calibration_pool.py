@@ -35,7 +35,8 @@ class Shown(NamedTuple):
     gains: Floats  # By how much each variance lowers twice the negative log likelihood.
     gaps: list[Gap]  # The first shows a scale best.
     steps: int
-    jitter: Floats  # By axis: the logarithm of the variance by which each step differs from the next.
+    # By axis: the logarithm of the variance by which each step differs from the next. Then that of strides.
+    jitter: Floats
 
 
 @dataclass(frozen=True, eq=False)
@@ -92,15 +93,16 @@ class Pool:
 
     @property
     def _variance(self) -> float:
-        """Tags show it slowly. But a vehicle would hardly shake on every axis in proportion to the sigmas.
+        """Tags show it slowly. But a vehicle would hardly wander on every axis in proportion to the sigmas.
 
         So such jitter is taken for noise, unless the tags rule that out.
         """
         gains, steps = self._gains, np.array([each.steps for each in self.shown])
-        jitter = steps @ [each.jitter for each in self.shown] / steps.sum()
+        jitter, strides = np.split(steps @ [each.jitter for each in self.shown] / steps.sum(), 2)
         chance, mean = _BY_CHANCE / steps.sum() ** 0.5, jitter.mean()
         if (
-            mean > max(np.log(_LEAST_JITTER), chance / len(jitter) ** 0.5)
+            min(mean, strides.mean()) > max(np.log(_LEAST_JITTER), chance / len(jitter) ** 0.5)
+            and strides.mean() > mean - np.log(_LEAST_JITTER)
             and np.ptp(jitter) < min(max(np.log(_ALIKE), chance), mean)
             and np.interp(mean, np.log(VARIANCES), gains, right=-np.inf) > gains.max() - PRICE
         ):

@@ -1,0 +1,30 @@
+"""Steps that differ from each other by more than their sigmas."""
+
+from functools import cached_property
+
+import numpy as np
+import pytest
+
+from tests.engines.clustered.fleet.rides import Ride
+from tests.engines.clustered.fleet.test_calibration import converged
+
+
+class Shaking(Ride):
+    @cached_property
+    def path(self):
+        ahead = self.pace_m * np.arange(self.before + self.steps + self.after + 1)[:, None] * np.eye(3)[0]
+        return np.random.default_rng(7 + self.seed).normal(ahead, self._sigma(0.0075, 0.0015))
+
+    @cached_property
+    def _moves(self):
+        return (self.group.difference(self.path[:-1], self.path[1:]),) * 2
+
+
+def test_a_vehicle_that_shakes_on_a_rough_floor_is_not_widened():
+    for seed in range(10):
+        assert Shaking("none", seed=seed).table().rest().findings()[0].median_ratio < 1.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its poses have 1.6 times what is needed")
+def test_a_short_drive_that_understates_its_noise_is_no_wider_than_it_needs():
+    assert converged(Ride("park", understated=10, seed=1).table().rest()).held
