@@ -29,6 +29,7 @@ Twelve crowded shifts with biased wheels named nobody.
 Tags show that slowly: 8 of 18 drives of 70 m were 8 to 15 sigma off. We had taken that for a limit. But the steps themselves differ from each other by ten times their sigma, on every axis alike, and no vehicle shakes so.
 That jitter now gives the variance, unless the tags rule it out. All 18 are within 2.3 sigma, and the estimate is good to about a tenth, where it went in steps of √3.
 We were wrong that no vehicle shakes so: on a rough floor, 11 of 40 sound drives were widened. But shaking doesn't add up, so jitter must now show over seven steps too. Then none of the 40 is widened, and the 18 are within 2.7 sigma.
+Tight manoeuvres at a low pose rate also passed for twice the variance (search seed 9511252). So every axis must now show it, and one must add up no faster than noise. In that seed a stretch with negative information also ran away, to 136 times the batch's sigma; such directions are now dropped.
 Jitter is never an upper bound, since real odometry often states a sideways step of exactly nil.
 
 The audit had allowed such a robot to widen its sightings too, and to count the same noise again as drift. It now allows only what the steps need. Against that need, for a tenth of the noise over 300 m:

@@ -243,7 +243,8 @@ def _posterior(information: Floats, scores: Floats, kinds: Ints, is_shown: bool)
     if not (np.isfinite(information).all() and np.isfinite(scores).all()):
         return np.zeros(len(kinds)), np.empty((len(kinds), 0))
     values, axes = np.linalg.eigh((information + information.T) / 2)
-    information = (axes * values.clip(0)) @ axes.T
+    axes, values = axes[:, values > 0], values[values > 0]  # A score with no information would run away.
+    information, scores = (axes * values) @ axes.T, axes @ (scores @ axes)
     spreads, is_changed = np.zeros(2 * _KINDS), np.eye(2 * _KINDS, dtype=bool)
     while True:  # One kind at a time.
         cases = np.vstack([spreads, *(np.where(is_changed, spread, spreads) for spread in _SPREADS)])

@@ -5,6 +5,8 @@ from functools import cached_property
 import numpy as np
 import pytest
 
+from driftmap.engines.clustered.path.calibration_pool import Pool, Shown
+from driftmap.geometry import GROUPS
 from tests.engines.clustered.fleet.rides import Ride
 from tests.engines.clustered.fleet.test_calibration import converged
 
@@ -28,3 +30,11 @@ def test_a_vehicle_that_shakes_on_a_rough_floor_is_not_widened():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its poses have 1.6 times what is needed")
 def test_a_short_drive_that_understates_its_noise_is_no_wider_than_it_needs():
     assert converged(Ride("park", understated=10, seed=1).table().rest()).held
+
+
+def test_sharp_turns_and_stops_are_not_taken_for_noise():
+    turning, noisy = [0.9, 0.4, 1.0, 11.8, 1.6, 9.8], [1.4, 1.3, 1.4, 11.8, 1.6, 9.8]
+    pools = (
+        Pool(GROUPS[2], [Shown(np.eye(4), -np.arange(8.0), [], 280, np.array(x))]) for x in (turning, noisy)
+    )
+    assert [each.calibration.variance for each in pools] == [1, 4]

@@ -101,8 +101,9 @@ class Pool:
         jitter, strides = np.split(steps @ [each.jitter for each in self.shown] / steps.sum(), 2)
         chance, mean = _BY_CHANCE / steps.sum() ** 0.5, jitter.mean()
         if (
-            min(mean, strides.mean()) > max(np.log(_LEAST_JITTER), chance / len(jitter) ** 0.5)
-            and strides.mean() > mean - np.log(_LEAST_JITTER)
+            min(mean, strides.mean()) > chance / len(jitter) ** 0.5
+            and jitter.min() > (least := np.log(_LEAST_JITTER))
+            and strides.min() - least < mean < strides.mean() + least  # Manoeuvres add up faster than noise.
             and np.ptp(jitter) < min(max(np.log(_ALIKE), chance), mean)
             and np.interp(mean, np.log(VARIANCES), gains, right=-np.inf) > gains.max() - PRICE
         ):
