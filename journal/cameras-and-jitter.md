@@ -77,6 +77,7 @@ Without the second, three fail, in which true surveys lose to biased odometry. I
 
 - An offset that only surveys show is not tried as an explanation. At 8 mrad every sigma grew 3.8 times, and at 15 all four true surveys were rejected. Nor is path covered that was summed before an offset showed. Both need a row's slope for the offset, which depends on the way that each robot faced.
 - A late camera that only surveys, closures or peers show is not found, nor is a robot whose camera and wheels are off alike.
+- The jitter rule has a price. If each true step of a sound vehicle is jolted on every axis, 20 of 40 short drives are widened 1.2 to 2.2 times, and the audit fails nine.
 - On 4 of 18 short drives that understate their noise, poses have 1.5 to 1.6 times the need. Without the margin it was 2, but we kept that for coverage.
 - Understated odometry can still pass for false steps. Six of 27 generated shifts then had conflicts or disputes, and 4 to 400 times the need.
 - Where a tag size of 2 to 3% strains promoted closures, means can miss 1 cm: in 5 of 12 crowded shifts, and by 45 mm in the one that was measured. That one is the same if the robot publishes nothing.
