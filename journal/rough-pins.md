@@ -67,4 +67,7 @@ If a measurement names the pin, or the conditional is live, or the raw path is n
 **A closure that waits kept old cuts in use** (schedule 9104195, four faults). Its relic was skipped and its seq was not usable, which read as "the successors are incomplete". But it named a dead robot's
 lost pose, so the relic would wait too. All of its owner's relics then came first for good, and a pin that only the new cuts had was never placed. Such a relic no longer holds its strand back.
 
+**Raw path may not know that it hangs from a sum** (schedule 9600087). An owner that had lost its archive issued a step while the path before it was raw, so the step named no tie. The sum came back, and that raw path was
+withdrawn. A wiped robot then got the step before the pin, counted it though it joined nothing, and had a tag 287 mm off. A piece now waits for that pin too, if nothing raw leads to it and its seqs follow summed ones.
+
 **Tests.** `tests/engines/clustered/test_frame_origins.py`, case 9104195 of `tests/virtual/test_second_lives.py`, `tests/engines/clustered/fleet/test_rough_pins.py`, `tests/engines/clustered/test_remainder.py`, and cases 7, 126, 289 and 1015 of `tests/virtual/test_lost_disks.py`.

@@ -85,4 +85,6 @@ In 9300511 a wiped robot took its last three poses for new, and left the step be
 that each knew nothing of the other, and a tag was 10.2 mm off. A joint now stays raw if it would feel a step that an earlier life may have summed, by a correlation of 0.05. That is one more raw step, and only after a short piece.
 Doubting the whole of a bulk post would seal all the path of a fast feed. A small drive gives the same two joints, but only 0.1 mm of error, so we have not shown that nothing else had a part in that schedule.
 
+In 9600195 a joint came *after* its new piece, and needed only that piece's first step. Another life's shorter term met that need, so the step counted beside raw path, and a sigma was 0.93 of the batch's. It now needs the last step too.
+
 **Tests.** `fleet/test_short_logs.py`, `fleet/test_far_sightings.py` and `test_remainder.py` under `tests/engines/clustered/`, and `tests/virtual/test_second_lives.py`.

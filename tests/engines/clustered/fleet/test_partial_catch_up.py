@@ -45,6 +45,21 @@ def test_a_raw_step_is_not_used_while_its_pin_lacks_the_pin_that_it_is_given():
     assert lost(before, table.snapshot(2)) == {}
 
 
+def test_so_does_a_step_that_was_issued_while_the_path_before_it_was_raw():
+    """Its owner had lost its archive, so the step names no tie to the sum that has come back since."""
+    log = located(600, 0, **SPARSE)
+    table = Table({0: [m for m in log if m.t < 13], 1: [], 2: []})
+    table.isolate(2)
+    table.rest().isolate(0)
+    table.lose_archive(0)
+    table.restart(0)
+    table.rest().give(0, [replace(m, t=m.t + table.now_s - 13) for m in log if m.t >= 13])
+    table.rest().heal()
+    table.isolate(2)
+    table.run_for(10.0)
+    assert_each_is_right(moments(table.rest(), 2, 0, seed=1), table.logs)
+
+
 def after_a_stop(seed, poses=(239, 259), noise=0):
     """Robot 2 holds a closure at the end of the path, and then the sums of the path beyond."""
     logs = {robot: located(900, robot + noise, **SPARSE) for robot in range(2)}
