@@ -87,4 +87,6 @@ Doubting the whole of a bulk post would seal all the path of a fast feed. A smal
 
 In 9600195 a joint came *after* its new piece, and needed only that piece's first step. Another life's shorter term met that need, so the step counted beside raw path, and a sigma was 0.93 of the batch's. It now needs the last step too.
 
+**Left.** In aimed schedule 84024, two closures of a first life stay in a shared sum that is skipped, and get no receipts. We have not found why it is skipped.
+
 **Tests.** `fleet/test_short_logs.py`, `fleet/test_far_sightings.py` and `test_remainder.py` under `tests/engines/clustered/`, and `tests/virtual/test_second_lives.py`.

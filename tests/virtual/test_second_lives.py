@@ -96,3 +96,14 @@ def test_protection_is_stated_in_full_near_the_end_of_an_old_disk():
 @pytest.mark.parametrize("seed", [60725, 60744])
 def test_a_short_log_withdraws_no_term_that_those_beyond_it_rest_on(seed):
     require_no_violation(CASES[seed])
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="two closures stay in a shared sum that is skipped")
+def test_a_first_lifes_closures_outlast_their_sum():
+    require_no_violation(second_lives(84024))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a protection_m of 5 mm is over 1.5 times the audit's")
+@pytest.mark.parametrize("seed", [80130, 82100])
+def test_a_small_protection_in_a_nearby_query_is_not_overstated(seed):
+    require_no_violation(second_lives(seed))
