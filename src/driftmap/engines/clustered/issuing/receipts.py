@@ -4,7 +4,7 @@ A robot that has lost its disk may share measurements again that a sum already h
 not at all, so that would cost all else in the sum, or in what it overlaps. Then the keepers flood the terms
 of the doubled stretch, and each belief takes one telling of it out: see `sums/held.py`. If something is still
 left out after that, as when no copy of a doubled term is in reach, they flood the terms that are left out,
-which can be believed without their sum.
+which can be believed without their sum. The cost may also be a pin that only the other telling has.
 
 Nothing is flooded while the overlap costs nothing, or only what a robot in reach is about to issue again.
 A term is also flooded if its sum has it at the wrong one of a tag's two places.
@@ -35,11 +35,12 @@ TURN_S = 0.6  # A term's keepers take turns, twice over. The last ends before an
 class Overlaps:
     """What the sums and records that a belief leaves out have in common with it, and what they don't."""
 
-    def __init__(self, holdings: Holdings, raw: RawRecords, relics: Relics) -> None:
+    def __init__(self, holdings: Holdings, raw: RawRecords, relics: Relics, unpinned: Set[int]) -> None:
         self.doubled = self.lacking = self.dropped = Coverage()  # The last are terms that are taken out.
         self.at_a_cost = defaultdict[int, bool](bool)  # By owner: whether its overlap costs others too.
         items = [x.account.ranges for x in (*raw.items(), *relics.items()) if holdings.meets(x.rows)]
-        if holdings.skipped <= holdings.void and all(holdings.has(*row) for x in items for row in x.tolist()):
+        are_spare = (holdings.has(*row) and row[0] not in unpinned for x in items for row in x.tolist())
+        if holdings.skipped <= holdings.void and all(are_spare):
             return
         choice = choose(holdings, raw.items(), relics.items())
         sides = {(name, side) for name in holdings.sums for side in SIDES} - holdings.void - {*choice.sides}
@@ -51,29 +52,37 @@ class Overlaps:
         for rows in filter(len, (*(rows for _, rows in unused), *items)):
             lacking.append(without_rows(rows, used))
             doubled.append(without_rows(rows, lacking[-1]))
-            for owner in np.unique(doubled[-1][:, 0]).tolist() if len(lacking[-1]) else ():
-                self.at_a_cost[owner] |= bool((lacking[-1][:, 0] != owner).any())
+            for owner in np.unique(doubled[-1][:, 0]).tolist():
+                if len(lacking[-1]) or owner in unpinned:
+                    self.at_a_cost[owner] |= bool((lacking[-1][:, 0] != owner).any())
         self.doubled, self.lacking = Coverage.of_all(doubled), Coverage.of_all(lacking)
         self.dropped = Coverage.of_all([rows for held, rows in unused if held.term_start])
+
+    @property
+    def costs(self) -> bool:
+        return bool(self.lacking.sizes or self.at_a_cost)
 
 
 class Receipts:
     def __init__(self, holdings: Holdings, raw: RawRecords, relics: Relics, kept: KeptTerms) -> None:
         self._holdings, self._raw, self._relics, self._kept = holdings, raw, relics, kept
-        self._overlaps = Overlaps(holdings, raw, relics)
+        self._unpinned: Set[int] = frozenset()  # As in `Flaws`.
+        self._overlaps = Overlaps(holdings, raw, relics, self._unpinned)
         self._second_places, self._misplaced = SecondPlaces(holdings, kept), dict[bytes, int]()
         self._looked: object = None  # What there was at the last look.
         self._weighed: object = None
         self._due_s: dict[bytes, float] = {}
         self.wake_s = inf
 
-    def look(self, places: Sequence[Places] | None = None) -> bool:
+    def look(self, places: Sequence[Places] | None = None, unpinned: Set[int] = frozenset()) -> bool:
         """Whether anything is left out. Call it after a solve: only overlaps of sums are noticed sooner."""
-        self._overlaps, self._weighed = Overlaps(self._holdings, self._raw, self._relics), None
         if places is not None:
             self._misplaced = dict(self._second_places.misplaced(places))
+            self._unpinned = unpinned
+        self._overlaps = Overlaps(self._holdings, self._raw, self._relics, self._unpinned)
+        self._weighed = None
         self._misplaced = {x: n for x, n in self._misplaced.items() if not self._holdings.has_receipt(x)}
-        return bool(self._overlaps.lacking.sizes or self._misplaced)
+        return self._overlaps.costs or bool(self._misplaced)
 
     def step(self, now_s: float, in_sync: bool, can_reissue: Callable[[int], bool]) -> list[bytes]:
         """`can_reissue` says whether an owner is in reach, with all that it has shared in its log."""
@@ -85,7 +94,7 @@ class Receipts:
             self._looked = holdings.upsets
             self.look()
         owners = {x for x, to_others in self._overlaps.at_a_cost.items() if to_others or not can_reissue(x)}
-        if self._weighed != (weighed := (owners, self._kept.version if self._overlaps.lacking.sizes else 0)):
+        if self._weighed != (weighed := (owners, self._kept.version if self._overlaps.costs else 0)):
             turns, self._weighed = self._misplaced | dict(self._wanted(owners)), weighed
             self._due_s = {x: min(self._due_s.get(x, inf), now_s + TURN_S * n) for x, n in turns.items()}
         due = [body for body, due_s in self._due_s.items() if now_s >= due_s]
