@@ -69,6 +69,21 @@ listing the gaps that they leave in the robot's ranges was a sixth of its CPU. T
 The search's shifts end before any of this happens. So 38 random schedules of 400 s were run, with restarts, power losses and partitions, and in half of them possibly an old disk, lost notes or a lost archive.
 No robot's evidence shrank between two looks, and each ended with all measurements, within 1 cm and 1 mrad. 80 schedules of `--aim second-lives` passed too.
 
+## Where it stands
+
+Fresh seeds in virtual time, with [the records that misreadings and false closures left](needless-records.md) mended too, but for the last change there. Each has 32 restarts, a death and a split at the end.
+
+| robots, seconds | raw records after each eighth | last over first | sums, first and last | CPU, ms a robot-second | settled, s | worst, mm |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12, 4,800 | 46, 54, 56, 56, 58, 59, 58, 58 | 1.26 | 10, 9 | 17, 26 | 7.0 | 1.4 |
+| 8, 8,000 | 44, 47, 49, 49, 51, 51, 53, 55 | 1.25 | 7, 9 | 21, 31 | 4.5 | 0.3 |
+| 5, 14,400 | 33, 62, 62, 62, 62, 62, 62, 62 | 1.88 | 1, 1 | 19, 36 | 3.5 | 0.6 |
+
+The last eighth ends before the split. The goal is 1.2, so all three miss it. CPU was taken on a machine whose load varied, but a profile of the third run shows a real cause. After a restart, an old block that gets a new force
+is fitted again, with the eight spans of its calibration. That was 15% of the time, where every robot but one restarts. A fifth of that fleet is dead, too, so its waiting closures weigh eight times what they would among 40.
+
+The case itself, with 40 robots for 8 hours, has not been run. Two runs of 2 hours had too few cores, and fell minutes behind. A custodian joins sums only while it is in sync, which is probably why the first ended with 949 sums.
+
 ## What still grows: closures beside a prior
 
 Closures come all shift to each robot's first 90 poses, and their number goes with the logarithm of the time. Each stays raw, with up to two pins. I printed why, hoping for a rule that was too careful.
