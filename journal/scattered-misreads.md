@@ -28,7 +28,10 @@ A term is rigid, so it doesn't matter where a rival would put it.
 | --- | --- | --- | --- |
 | 30 robots, before | 65 | 993 | 16 |
 | 30 robots, after | 1 | 484 | 8 |
+| 100 robots, with the change switched off in a later commit | 257 | 3,823 | none by 20, when I stopped it |
 | 100 robots, after | 6 | 1,668 | 12 |
+
+After the stop, one of the 100 received over 360 kB without the change, and 85 kB with it.
 
 **Each false sighting stayed raw for good,** with a pin and its conditional: 180 a robot-hour. Its owner now rejects a glimpse if its last solve has that tag far from all those tracked around it, and sums lead from them to it.
 Twelve robots in 1.8 km then held 52, 106, 128 and 133 raw pieces after 2, 4, 6 and 8 minutes, while they made about 72 false sightings in each two.
