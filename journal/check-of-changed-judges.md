@@ -133,3 +133,73 @@ One test that had no mark has one now, with its assertions unchanged: in `test_a
 | a few measurements on a running copy, with no break | undecidable at this link's rate, and `unconfirmed` says so. **Open:** a long drive whose robot dies |
 | a sharp closure near the end of a short log | undecidable for the proof's closure, of 1 mm and 0.2 mrad with rough sensors. The test compares maps and not bytes, but the count of unknowns closes that gap. **Open:** milder closures that the guard leaves out (9303494) |
 | a slide to the side against surveys; untagged path that stays raw; a short drive that understates its noise | not proved, so **open** |
+
+## The third check: all that changed after 7ad71ab
+
+I ran the audit of 7ad71ab beside today's on the same answers. A figure such as "1.13×" is the most by which a robot's sigmas can be multiplied and still pass.
+No scenario, frozen schedule or history checker changed. Nobody has checked my three tightenings. Each has a test that fails without it.
+
+### Eased without need, and strict again
+
+| judge | planted or real fault | at 7ad71ab | as I found it | now |
+| --- | --- | --- | --- | --- |
+| poses beyond a leap leave the median (bcf59cf) | a sound robot stops after its last sighting, and inflates the poses from there on | 1.13× | 14.5×, since any stop from over 25 cm a step was a leap | a leap must differ from the median of its neighbours, so a stop excuses nothing. 9300815 still passes |
+| jitter shows unstated noise (0a01127) | sound wheels on a rough floor, with 15 priors that bear them out, and twice the batch's sigma | 0 of 20 pass | 16 of 20 pass | 0 of 20, since the robot's priors may rule the jitter out |
+| `/v1/pose` is judged by its last solve (4c5fe6d) | a peer's surveys refute the prior, and the pose has 0.14 of the sigma of the batch over all that is held | tightness was judged by that batch, though skipped in this case | it passed, as did any pose that peers' news had made too tight | it fails. Only the mean may go by the last solve |
+
+The last two now fail the product, so both are expected failures.
+
+### Accepted
+
+| change | was the old judge wrong? | old | new |
+| --- | --- | --- | --- |
+| a slide excuses a cover (bcf59cf): a survey 3 m to the side | yes, since a slide and that survey have the same data | failed a right answer | 3.0× |
+| the same: one 3 m along the path | | 3.3× | 3.3× |
+| the same: one 50 m along, or before the stretch | yes, it was too lenient | 648× and 149× | 1.13× |
+| poses before the first sighting may cover a rejected prior; those after a leap of 1 m may cover that | yes, since one false step has the same data | failed a right answer | 2.9× to 3.4× |
+| only steps widen for unstated noise, and `drift.py` no longer counts it twice | too lenient | 1.48× and 1.55× | 1.39× and 1.21× |
+| jitter, on four short drives that truly understate their noise | yes | failed a right answer | 1.30× to 1.41× |
+| an inclinometer's offset of 0.02 rad | yes | failed a right answer | 1.19× |
+| sound sensors in 2D and 3D, and with tilts; biased ones | | 1.13×; 1.28× | the same |
+| the mean of an unsettled `/v1/pose` may go by the last solve | yes, since the call may rest on it. A mean moved by 0.5 m still fails | | |
+| the skips beside a rejected anchor, a gap or a conflict are gone; routes' clearance is judged | stricter | | |
+| `Asker.last_look` (by reading) | yes: a run with a short `--settle` failed a refusal that is allowed. It waits for that refusal alone, and not beyond promise 4's 30 s | | |
+| the streamed audit's nearer bounds and deadline (by reading) | a rough bound was labelled exact. What is left unproved is still never called held | | |
+
+The audit still imports only `geometry`, `model` and `system`, and none of `geometry/vertical.py`. But its rules for jitter and for steep tilts were written with the robots', and have the same constants.
+So they check the robots' arithmetic, and not the idea. That is how the rough floor got past both.
+
+### Tests that changed
+
+| test | verdict |
+| --- | --- |
+| `test_so_is_one_at_a_steady_speed`, deleted | **eased; restored** as `test_a_late_camera_is_covered_at_a_steady_speed`. See the limits below |
+| `test_a_steep_drive_with_tilts_...` lost its mark | **the batch was changed with the robots** (c3b7302). That is needed at the vertical, where roll means nothing. But the cone is 11.5°, and the old audit solves well up to 3.5° from it. By the wrapped differences of roll and pitch, robots are now 11, 21 and 29 mm off at pitches of 1.40, 1.45 and 1.50 rad. I tried a cone of 4°, and at 1.45 rad 10 of 12 drives then failed, with as little as 0.94 of the batch's sigma. The manual states the new model, so the audit keeps it, and an expected failure holds the old one |
+| `test_the_newest_pose_covers_a_biased_gyro_...`: 40 s of tags for 10 | an easier input. 10 s and 25 s still fail, and are now held only to the status's bound, as a limit |
+| `test_a_tag_that_only_summed_misreadings_place_...` | it asks for less, as a limit |
+| `test_what_a_robot_holds_of_known_ground_...` has a mark again (8380a9a) | right, and no regression. At 7ad71ab the robot held 2,656 and then 4,216 bytes, while its links counted 3,256. Now it holds 2,690 and 4,224 |
+| `test_one_survey_may_lose_to_a_stretch_...` | as strict. It tests the judge, and now has to plant the miss |
+| `test_unnamed_tag_sizes.py` became `test_tag_sizes.py` | stricter: the same inputs, and every robot's poses and tags |
+| `test_warming_up_...`, `test_coarsening`, `test_lone_wrong_ids`, the packed cubic terms and the stubs | as strict (by reading) |
+| all other marks that were removed | the same input, and the same assertion or more |
+
+### The new limits
+
+| row | verdict |
+| --- | --- |
+| a late camera at a steady speed | **not proved.** The proof has one robot, no closures and a constant step. On the deleted test's input the audit's own calibration finds a lag of 0.69 poses on that robot alone, for a χ² of 26, and nothing in the sound twin. The robot is 10 sigma off |
+| a mild closure just beyond an old disk's guard | **not proved.** Each world is 4.75 sigma out along one direction, which is one draw in a million. At 3 sigma they need poses 1.4 mrad apart, so one answer serves both. At 7 sigma the same argument bars the closure that is used. It is a careful choice that loses evidence |
+| a long new drive, once every neighbour that knew the milestone has restarted | **not proved:** they had the input, and did not store it. Before a milestone it is undecidable |
+| notes that were lost before the upgrade | two worlds, but the robot says nothing, and there is no test. **Open** |
+| a bias that too few tags have shown; a lone robot's tag size; an inclinometer's offset on a straight drive | undecidable. The status says so, though the pose's own answer does not |
+| a prior whose one witness is a tag or a far sighting; two false surveys | undecidable, and `protection_m` says so. The row also names a step, for which I found no test |
+| a lone wrong id among tails as long | undecidable, with a note and a test |
+| a misread id that 0.3.0 summed | undecidable, and `lookalikes` says so. The same log, posted today, gets the other verdict |
+| a closure to a new drive with a wrong clock; raw path tied near an old disk's end | accepted by reading. Their tests hold the answer, but build one world only |
+
+### Still open after this check
+
+- A sound robot whose true steps are jolted by 1.5 or 3 sigma takes that for noise. Among tags, 20 of 40 drives have 1.2 to 2.2 times the batch's sigma, and the audit fails 9. Among priors all 20 have 2.0 to 2.6 times.
+  None of the 60 was widened at 7ad71ab. The audit still passes the other 11, since their tags can't rule the noise out, and it doesn't ask surveys or closures.
+- `/v1/pose` ignores a peer's news until the next solve. In 9302211, at 4c5fe6d, it was 4.5 m and 56 sigma off. Its `reckoned_s` was 0, and its `peer_age_s` that of the newer snapshot, so nothing told the caller.
+  That schedule no longer meets the moment, so `test_stated_batch.py` has a case that does. The judge takes the robot's word for which solve was its last, and doesn't bound its age until the robot settles.

@@ -40,7 +40,7 @@ In sound drives of `demo`, `levels` and `underfold`, asked four times a second, 
 My first version raised an error where a sigma of 10⁷ made the gate's matrix singular. A test with sigmas drawn at random found that.
 
 Schedule 9302211 was of another kind. Its solve believed a moved tag, and the peer's sum that showed the move had arrived 0.24 s before the call. Only a solve can read a sum, the call may rest on the last one,
-and its ages say that it does. The judge had compared it with the batch over other evidence. It now holds such a pose to the batch over that solve's evidence and the robot's own log since, and skips none.
+though [its ages need not show that](check-of-changed-judges.md#still-open-after-this-check). The judge had compared it with the batch over other evidence. It now holds such a pose to the batch over that solve's evidence and the robot's own log since, and skips none.
 In 85 fresh schedules, most with false measurements, 2,393 looks at both calls found no failure, and none needed that second batch.
 
 ### The 5 ms are still missed

@@ -73,6 +73,9 @@ def note(
         if is_open and (basis := own_basis(auditor, query, snapshot, robot)):
             batch = auditor.solution(replace(snapshot, evidence=basis)) or solution
         _note_pose(finding, pose, batch, robot in bound)
+        # Its own pose may rest on the last solve, but is never tighter than the batch over all that it holds.
+        if robot == snapshot.robot and trial.smallest_ratio < finding.smallest_ratio:
+            finding.smallest_ratio, finding.smallest_at = trial.smallest_ratio, trial.smallest_at
 
 
 def _note_pose(finding: Finding, pose: PoseJson | LastPoseJson, solution: Solution, is_bound: bool) -> None:

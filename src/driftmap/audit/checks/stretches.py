@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterator
 
 import numpy as np
+from scipy.ndimage import median_filter
 
 from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.residuals import gate, predictions, testable
@@ -17,7 +18,7 @@ _ONE_PASS = 60  # Poses with sightings, between two sightings of a tag.
 _STRAINED = 25.0  # In χ²: five sigmas, of the drift that the priors and surveys show.
 _LEAST_REDUNDANCY = 1e-9
 _UNCHECKED, _UNLUCKY = 1e-6, 1e-5  # A redundancy; and how often a true slip fits worse.
-_LEAP_M = 0.25
+_LEAP_M, _AROUND = 0.25, 11  # From the median of so many steps, which follows a stop or a start.
 _MOST_SLIP = 2.0  # In lengths of the path that no tag spans.
 
 
@@ -82,9 +83,10 @@ def sway_at_the_ends_m(log: Log, suspects: Suspects, solution: Solution, poses: 
             Kind.PRIOR, priors.where((priors.robot == log.robot) & (priors.target < seen.min())), solution
         )
         sways_m[poses < seen.min()] += max((np.linalg.norm(x[:dim]) for x in errors), default=0.0)
-    changes_m = np.linalg.norm(np.diff(steps.value[:, :dim], axis=0), axis=1)
-    for at in np.flatnonzero((changes_m > _LEAP_M) & (steps.pose[1:] >= seen.max())).tolist():
-        sways_m = np.maximum(sways_m, changes_m[at] * (poses > steps.pose[at + 1]))
+    moves = steps.value[:, :dim]
+    leaps_m = np.linalg.norm(moves - median_filter(moves, (_AROUND, 1), mode="mirror"), axis=1)
+    for at in np.flatnonzero((leaps_m > _LEAP_M) & (steps.pose >= seen.max())).tolist():
+        sways_m = np.maximum(sways_m, leaps_m[at] * (poses > steps.pose[at]))
     return sways_m
 
 

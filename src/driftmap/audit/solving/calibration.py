@@ -44,7 +44,8 @@ def loads_of(problem: Problem, state: Floats) -> Loads:
     """Of a robot's own problem, at the whole solution. The rows are its variables' coordinates."""
     group, (robot,) = problem.group, problem.variables.pose_ids
     bulk = replace(problem, factors=[each for each in problem.factors if each.kind in BULK])
-    count, excess, random = {2: 4, 3: 8}[group.dim], _excess(bulk, state), np.random.default_rng(robot)
+    count, random = {2: 4, 3: 8}[group.dim], np.random.default_rng(robot)
+    excess = _excess(bulk, problem, state)
     forces = np.zeros((len(state), group.dof, count + _NOISES * bool(excess)))
     information, scores = np.zeros((count, count)), np.zeros(count)
     for factors, offsets in _offsets(bulk, state, count):
@@ -140,11 +141,27 @@ def _offsets(problem: Problem, state: Floats, count: int) -> Iterator[tuple[Fact
         yield factors, offsets
 
 
-def _excess(problem: Problem, state: Floats) -> float:
-    """The steps' variance beyond the stated, in times that, by their jitter or the restricted likelihood."""
+def _excess(bulk: Problem, problem: Problem, state: Floats) -> float:
+    """The steps' variance beyond the stated, in times that, by their jitter or the restricted likelihood.
+
+    A rough floor makes sound steps jitter too, so the robot's tags or its priors may rule that variance out.
+    """
+    costs, scale = _costs(bulk, state)
+    if not costs:
+        return 0.0
+    if (jitter := _jitter(bulk) / scale) > 2 and all(
+        np.interp(np.log2(jitter), np.arange(len(each)), each, right=np.inf) < min(each) + _RULED_OUT
+        for each in (costs, _costs(problem, state)[0] or costs)
+    ):
+        return jitter - 1
+    return float(_VARIANCES[np.argmin(costs)] - 1) if costs[0] - min(costs) > _PRICE else 0.0
+
+
+def _costs(problem: Problem, state: Floats) -> tuple[list[float], float]:
+    """In χ², of each of the steps' variances until one is ruled out; and all noise's scale at the best."""
     free = problem.unknowns()
     if (redundancy := problem.rows() - int(free.sum())) <= 0:
-        return 0.0
+        return [], 1.0
     normal, factorise = Normal(problem, columns := columns_of(free)), Factoriser(columns)
     steps = sum(f.root.shape[0] * f.root.shape[1] for f in problem.factors if f.kind is Kind.ODOMETRY)
     costs, scales = list[float](), list[float]()
@@ -154,18 +171,14 @@ def _excess(problem: Problem, state: Floats) -> float:
         try:
             triangle = factorise(here.upper)
         except UnsolvableError:
-            return 0.0
+            return [], 1.0
         squares = 2 * here.cost - float(np.vdot(here.gradient, triangle.solve(here.gradient)))
         scale, volume = max(squares / redundancy, 1.0), np.log(triangle.pivots).sum()
         costs.append(squares / scale + redundancy * np.log(scale) + volume + steps * np.log(variance))
         scales.append(scale)
         if costs[-1] > min(costs) + _RULED_OUT:
             break
-    if (jitter := _jitter(problem) / scales[int(np.argmin(costs))]) > 2:
-        there = np.interp(np.log2(jitter), np.arange(len(costs)), costs, right=np.inf)
-        if there < min(costs) + _RULED_OUT:
-            return jitter - 1
-    return float(_VARIANCES[np.argmin(costs)] - 1) if costs[0] - min(costs) > _PRICE else 0.0
+    return costs, scales[int(np.argmin(costs))]
 
 
 def _jitter(problem: Problem) -> float:
