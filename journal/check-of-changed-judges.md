@@ -137,13 +137,14 @@ One test that had no mark has one now, with its assertions unchanged: in `test_a
 ## The third check: all that changed after 7ad71ab
 
 I ran the audit of 7ad71ab beside today's on the same answers. A figure such as "1.13×" is the most by which a robot's sigmas can be multiplied and still pass.
-No scenario, frozen schedule or history checker changed. Nobody has checked my three tightenings. Each has a test that fails without it.
+No scenario, frozen schedule or history checker changed. Nobody has checked my four tightenings. Each has a test that fails without it.
 
 ### Eased without need, and strict again
 
 | judge | planted or real fault | at 7ad71ab | as I found it | now |
 | --- | --- | --- | --- | --- |
-| poses beyond a leap leave the median (bcf59cf) | a sound robot stops after its last sighting, and inflates the poses from there on | 1.13× | 14.5×, since any stop from over 25 cm a step was a leap | a leap must differ from the median of its neighbours, so a stop excuses nothing. 9300815 still passes |
+| a slide excuses a cover (bcf59cf) | a false survey in another district, and three times the sigma: `test_conflicts_elsewhere_excuse_...` | caught | it passed, and that test failed. Six robots' first steps were added up to one blind path | caught. Only the robots whose steps could move that anchor count |
+| poses beyond a leap leave the median (bcf59cf) | a sound robot stops after its last sighting, and inflates the poses from there on | 1.13× | 14.5×, since any stop from over 25 cm a step was a leap | 1.13×, since a leap must differ from the median of its neighbours. 9300815 still passes |
 | jitter shows unstated noise (0a01127) | sound wheels on a rough floor, with 15 priors that bear them out, and twice the batch's sigma | 0 of 20 pass | 16 of 20 pass | 0 of 20, since the robot's priors may rule the jitter out |
 | `/v1/pose` is judged by its last solve (4c5fe6d) | a peer's surveys refute the prior, and the pose has 0.14 of the sigma of the batch over all that is held | tightness was judged by that batch, though skipped in this case | it passed, as did any pose that peers' news had made too tight | it fails. Only the mean may go by the last solve |
 
@@ -187,7 +188,7 @@ So they check the robots' arithmetic, and not the idea. That is how the rough fl
 
 | row | verdict |
 | --- | --- |
-| a late camera at a steady speed | **not proved.** The proof has one robot, no closures and a constant step. On the deleted test's input the audit's own calibration finds a lag of 0.69 poses on that robot alone, for a χ² of 26, and nothing in the sound twin. The robot is 10 sigma off |
+| a late camera at a steady speed | **not proved.** The proof has one robot, no closures and a constant step. On the deleted test's input the audit's own calibration finds a lag of 0.69 poses on that robot alone, for a χ² of 26, and nothing in the sound twin. The robot is 10 sigma off. The limit has since been narrowed to a robot with only its prior |
 | a mild closure just beyond an old disk's guard | **not proved.** Each world is 4.75 sigma out along one direction, which is one draw in a million. At 3 sigma they need poses 1.4 mrad apart, so one answer serves both. At 7 sigma the same argument bars the closure that is used. It is a careful choice that loses evidence |
 | a long new drive, once every neighbour that knew the milestone has restarted | **not proved:** they had the input, and did not store it. Before a milestone it is undecidable |
 | notes that were lost before the upgrade | two worlds, but the robot says nothing, and there is no test. **Open** |
@@ -199,7 +200,7 @@ So they check the robots' arithmetic, and not the idea. That is how the rough fl
 
 ### Still open after this check
 
-- A sound robot whose true steps are jolted by 1.5 or 3 sigma takes that for noise. Among tags, 20 of 40 drives have 1.2 to 2.2 times the batch's sigma, and the audit fails 9. Among priors all 20 have 2.0 to 2.6 times.
-  None of the 60 was widened at 7ad71ab. The audit still passes the other 11, since their tags can't rule the noise out, and it doesn't ask surveys or closures.
+- A sound robot whose true steps are jolted by 1.5 or 3 sigma takes that for noise. Among tags, 17 of 40 drives have 1.2 to 2.2 times the batch's sigma, and the audit fails 9. Among priors all 20 have 1.9 to 2.6 times.
+  None of the 60 was widened at 7ad71ab. The audit still passes the other 8, since their tags can't rule the noise out, and it doesn't ask surveys or closures.
 - `/v1/pose` ignores a peer's news until the next solve. In 9302211, at 4c5fe6d, it was 4.5 m and 56 sigma off. Its `reckoned_s` was 0, and its `peer_age_s` that of the newer snapshot, so nothing told the caller.
   That schedule no longer meets the moment, so `test_stated_batch.py` has a case that does. The judge takes the robot's word for which solve was its last, and doesn't bound its age until the robot settles.

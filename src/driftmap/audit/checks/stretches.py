@@ -19,7 +19,7 @@ _STRAINED = 25.0  # In χ²: five sigmas, of the drift that the priors and surve
 _LEAST_REDUNDANCY = 1e-9
 _UNCHECKED, _UNLUCKY = 1e-6, 1e-5  # A redundancy; and how often a true slip fits worse.
 _LEAP_M, _AROUND = 0.25, 11  # From the median of so many steps, which follows a stop or a start.
-_MOST_SLIP = 2.0  # In lengths of the path that no tag spans.
+_MOST_SLIP = 2.0  # In lengths of the path that no tag spans, of the robots that could have slipped.
 
 
 def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solution, drift: float) -> float:
@@ -33,12 +33,11 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
     if not steps or not len(blind := Table.joined(steps)):
         return 0.0
     is_aside = _among(blind, suspects.good_aside) | _among(blind, suspects.false_aside)
-    aside, used = [(Kind.ODOMETRY, blind.where(is_aside))], blind.where(~is_aside)
+    aside, blind = [(Kind.ODOMETRY, blind.where(is_aside))], blind.where(~is_aside)
     if false_steps(logs, suspects):
         aside += [(kind, x) for kind, x in suspects.good_aside.items() if kind in (*ANCHORS, Kind.CLOSURE)]
     errors = [error for kind, table in aside for error in _errors(kind, table, solution)]
-    driven_m = float(np.linalg.norm(used.value[:, : solution.group.dim], axis=1).sum())
-    used = used.where(np.linspace(0, len(used) - 1, min(_SAMPLE, len(used))).astype(np.int64))
+    used = blind.where(np.linspace(0, len(blind) - 1, min(_SAMPLE, len(blind))).astype(np.int64))
     # Where all the noise is understated, a strain must stand out from the rest, or be half of it all.
     least = max(_STRAINED * drift**2, min(_STRAINED * solution.fit, solution.cost))
     least = max(least, solution.explained / 2)  # Biased sensors strain every step, and no one step shows why.
@@ -48,14 +47,14 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
         freed = axes @ (residual @ axes * (left > _LEAST_REDUNDANCY) / np.maximum(left, _LEAST_REDUNDANCY))
         errors += [np.linalg.solve(used.root[row], freed)] * bool(residual @ freed > least)
         is_unchecked[row] = left.min() < _UNCHECKED
-    errors += _slips(used.where(is_unchecked), driven_m, suspects, solution) if is_unchecked.any() else ()
+    errors += _slips(used.where(is_unchecked), blind, suspects, solution) if is_unchecked.any() else ()
     dim = solution.group.dim
     across_m = float(np.linalg.norm(np.ptp(solution.state[1:, :dim], axis=0)))
     sways_m = (np.linalg.norm(x[:dim]) + min(float(np.linalg.norm(x[dim:])), 2.0) * across_m for x in errors)
     return float(max(sways_m, default=0.0))
 
 
-def _slips(steps: Table, driven_m: float, suspects: Suspects, solution: Solution) -> Iterator[Floats]:
+def _slips(steps: Table, blind: Table, suspects: Suspects, solution: Solution) -> Iterator[Floats]:
     """The errors of the anchors that are set aside, and that a shift of one of those steps would mend."""
     levels, dim = Protection(solution, {Kind.ODOMETRY: steps}), solution.group.dim
     for kind, table in (*suspects.good_aside.items(), *suspects.false_aside.items()):
@@ -63,10 +62,12 @@ def _slips(steps: Table, driven_m: float, suspects: Suspects, solution: Solution
             spread = np.linalg.inv(table.root[row])
             error, covariance = spread @ residual, spread @ (np.eye(len(residual)) + predicted) @ spread.T
             turned = error[dim:] @ np.linalg.solve(covariance[dim:, dim:], error[dim:])
-            is_shift = turned < gate(table, _UNLUCKY) * max(solution.fit, 1.0)
-            if is_shift and np.linalg.norm(error[:dim]) < _MOST_SLIP * driven_m:
+            if turned < gate(table, _UNLUCKY) * max(solution.fit, 1.0):
                 variable = testable(kind, table.where(np.array([row])), solution)[0].b
-                yield from [error] * bool(np.isinf(levels.at(variable, MINE)).all())
+                moves_it = np.isinf(levels.each_m(levels.positions(variable, MINE))).ravel()
+                theirs = blind.value[np.isin(blind.robot, steps.robot[moves_it]), :dim]
+                if np.linalg.norm(error[:dim]) < _MOST_SLIP * np.linalg.norm(theirs, axis=1).sum():
+                    yield error
 
 
 def sway_at_the_ends_m(log: Log, suspects: Suspects, solution: Solution, poses: Ints) -> Floats:
