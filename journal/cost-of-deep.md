@@ -54,3 +54,12 @@ Six vehicles flooded 18 kB each after the stop, which for a hundred is minutes. 
 Seed 96104, with 8 vehicles, had error bars five times the batch's. Two false closures had proposed a false stretch of odometry, which seemed to save 28 gates, though both stayed out. I first took it for a rule that was too generous.
 But a sum's cost has a constant, here a million gates, and each selection divided its cost by its own scale of noise. Scales that differed by 2 in 100,000 made the 28. The tables' parts are now compared at one scale
 (`tests/outliers/test_cost_beside_sums.py`). Two selections can still differ in that constant if only one has had stated biases taken out, which happens where those are rare.
+
+## An error that is learnt after the raw path
+
+Two of nine fresh seeds had a vehicle that started in an untagged tunnel. Its raw pieces said that it knew nothing of its sensors, and all its later path was summed, so no record ever stated what the tags then showed.
+In seed 96106 its first poses were 12 sigma off, and in 96107 its true prior was rejected. Now an owner that is sure of an error, and knows it twice as well as any of its records says, issues its smallest raw piece again
+(`test_calibration_learnt_later.py`).
+
+With real processes, six vehicles of seed 71 kept all five promises and settled in 10.9 s, in place of 18. Each took 30 s of CPU for the 150 s, and 87 MB in place of 121.
+In virtual time, 20 vehicles of seed 81911 ended 3.2 mm from the batch, and had all their evidence 16 s after the stop.
