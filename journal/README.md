@@ -49,6 +49,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 
 - [The robot's log](robot-log.md)
 - [Restarts, and what a belief may depend on](restarts.md)
+- [A restart leaves no sum and no term behind](joining-after-restarts.md)
 - [Taking a term out of a sum](receipts.md)
 - [A pin that only the shorter telling has](rough-pins.md)
 - [A log that ends before what it has shared](short-logs.md)
@@ -78,6 +79,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A sensor's calibration is an unknown, not a fault](calibration.md)
 - [Tag sizes, late cameras, askew inclinometers and jitter](cameras-and-jitter.md)
 - [Ties that were lost in silence](silent-ties.md)
+- [Ties that no contest saw](ties-that-no-contest-saw.md)
 - [A survey that supersedes others](superseding.md)
 
 ## The solver
@@ -149,6 +151,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Measuring the settle time from outside](watching.md)
 - [The fault search](fault-search.md)
 - [The independent check](independent-check.md)
+- [Power losses on real machines](real-power-losses.md)
 - [A check of the judges, tests and limits that changed after f84919f](check-of-changed-judges.md)
 - [Breaking the verdicts](breaking-the-verdicts.md)
 - [Trying to break two logs of one id](breaking-second-lives.md)
