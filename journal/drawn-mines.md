@@ -29,3 +29,9 @@ All missing heights now come from one least-squares problem: the evenest grades,
 **Levels in 2D.** Joining in space alone would break drawings whose heights are rough, or 0 on some lines, which worked before. So heights count from 5 m, and only if that cuts no tunnel off.
 
 **Checked.** All 16 built-in scenarios give the same tags, and the same first 3,000 measurements of robot 0, as release 0.4.2.
+
+## How a further shift knows its mine, and a repeat
+
+The truth shows another mine if any tag of a generated mine is elsewhere, or if most tags of a drawn mine are outside its tunnels.
+An input repeats old measurements if it has three or four equal values in a row with a step among them, on any robot. It takes more if the values are coarse, or come from another robot's long log.
+One repeated step at the seam of two files is enough, and so is a day that has nothing else. Lettered robots keep their ids even on a day with only one letter.

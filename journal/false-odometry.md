@@ -98,3 +98,7 @@ Such path was raw already, and closures pin it. A robot that parks in view of ta
 stretch grew to the whole piece: 73 to 80 true steps of 80 were rejected, and tags were 138 mm off where 30 is right. `test_a_sweep_has_a_row_for_each_case` caught it. The price now has the fit's scale of noise.
 
 [A later change](silent-ties.md) prices a slip along the path as one mistake, and hears closures that show a lift.
+
+## How the status names such conflicts
+
+For a loop that doesn't close, `kept` has the start of each piece of its path, and nothing is rejected. For a prior or a step against the untested steps beside it, the owner lists the nearest of those steps as `kept`.

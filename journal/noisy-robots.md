@@ -37,3 +37,7 @@ Our first version took spans from sightings with no bearing, and named a robot t
 - Its path is flooded as single measurements. Most of a noisy robot's was before.
 - A robot is judged over all its raw path, so after a repair it is named until about a quarter of that is sound. What it had summed before it was named stays in.
 - A wrong size needs three spans that another robot knows too. With two, in a drive of 40 m at 1.5 times, nobody was named, the owner rejected its own steps, and the map was 0.96 m from the batch.
+
+## What a named robot's poses rest on
+
+Every robot rejects its sightings, and so does the named robot itself. Its poses then rest on its steps, priors and closures. If it understates its noise, it widens its own error bars by the factor in `noisy_robots`.

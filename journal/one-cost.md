@@ -44,3 +44,27 @@ Only a step gives way to such a rival, and only if it loses by more than a tie.
   The fault was in the growth, which now throws out only the worst of the points that hold a frame. The proposer went again.
 - **24 tries, won or lost.** On MRCLAM's 20,000 lone sightings a belief took 26 s, of which 17 were tries. Wins are now free, lost tries are limited by the graph's size, and one that admits nothing skips its retry: 12 s.
 - A trial used to leave its ejections and its discordant points behind when it was undone, so trying could exhaust a growth.
+
+## The rarer verdicts
+
+[The manual](../docs/promises.md#false-measurements) has the common cases. A *hinge* is a set of shared landmarks that is too small to join two frames.
+
+| case | outcome |
+| --- | --- |
+| a small slip that is unlike the steps on both sides | rejected, if a tag spans it |
+| odometry that stands still, spins or slides for a stretch, with tags in view | every step of it is rejected. A pose within is placed by its sightings, or has a frame of its own |
+| the same where no tag spans it, as in a lift, against surveys, closures, known tags or a loop | a conflict. Stretches that say the robot stood at one place are one mistake, and so is one that has slipped or slid by up to twice its length. Any other is two. Closures count only if they show a move straight up or down, or their run is over twice as long as any that is plainly false. If it loses, one step is rejected, and error bars cover every step that may as well be the false one, and that robot's other untested stands |
+| agreeing closures against odometry that understates its noise, with no tags | a conflict. If they outweigh one mistake they are kept, and `noise_scale` widens |
+| one prior, survey or doubtful step against another, also where the rest fit both | a conflict. In 3D, if too few surveys are left for a frame, both are rejected. One loses to two that agree, even if that leaves a local frame |
+| a prior or survey against one lone sighting that is within 10 m of its tag, and at no other's spot | a conflict |
+| a prior or survey against two lone sightings that agree, where over four are far from their tags | a conflict, since some two may agree by chance. The means follow the prior or survey |
+| a doubtful step against one tag | a conflict, if a shorter step, or one like its neighbours, would fit that tag |
+| one survey against one prior | a conflict, and error bars cover any swing about that tag |
+| a tag that has moved, or whose id is used twice | `disputed`. The better supported place is given, and the map is not bent. A glimpse that was summed with the wrong place is moved by its receipt. A move of under about 1.5 sigmas of a sighting may not be seen. Its survey gives way to others or, if it fits both places, is a conflict |
+| a survey with `"supersedes":true`, or a number | that tag's surveys with a lower number or none are rejected, unless it is rejected itself. Two that differ at one number are a conflict. If it fits just one of a tag's two places, the dispute ends, and the other's sightings are `anonymous` or rejected |
+| a false track that is already in a sum | `anonymous`: it keeps a landmark of its own |
+| many surveys or ranges against biased odometry | they are kept |
+| an inclinometer that is askew from the start | its tilts are rejected if its robot's prior or other robots' tilts show it, which takes about three sigmas of one tilt. Otherwise they are believed until the robot turns |
+| hinges that form a loop, as a ring of frames or in 3D tags or surveys in a line | they shape their frames as in the batch. A roll or a mirror image is left open, so the frames stay apart |
+| scattered misread sightings of an id that has a survey | they give way to the survey |
+| up to four closures between two frames | rejected, if as many others contradict them. Against one survey they are kept, as a conflict |

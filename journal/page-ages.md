@@ -26,3 +26,7 @@ queried was never among them. A status gives the ages of the last solve, and an 
 89 s old. Asking every robot for its map would cure that, at the cost of a solve each. Lags from such laziness
 spread evenly up to twice their median, so the rule is now 30 s beyond that, and the median itself is shown.
 On a second run that listed 16 at 1:10, exactly those outside the main group of 383.
+
+## Before the page says that a robot lags
+
+A robot outside the largest radio group lags by its news of that group. A status is as old as the last solve, so the page first asks a robot that may lag for a fresh answer.

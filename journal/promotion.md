@@ -114,3 +114,19 @@ first pieces of seven robots.
 
 A joint whose window began at a run's first pose had a message in that pin's frame. Multiplying it with the piece's message
 dropped the pin. Pins are now variables of a message, in the message's frame.
+
+## The full rule today
+
+A closure is promoted in these cases:
+
+- It is trusted, is within one robot, is on raw path, or has ends with no tags in common.
+- It is at a stopped robot's newest poses, where the map ends.
+- It is beside a prior or raw path.
+- The map may still move its poses by much, or its crowd of closures leaves out over 1% of the map's stiffness, as most do on new ground in 3D.
+
+Its pull is still agreed by letter, so that the closures beside it feel it. As the owner drives, it asks the peer again at growing intervals, and the same rule decides whether the closure retires.
+Its record is then withdrawn, and so is every conditional that nothing names.
+
+The term of a closure that is not promoted travels with its piece's term, if it is agreed within 3 s. It names both paths, or the joint that its force passes through. If they are in two sums, it goes to a
+[separator sum](separator-sums.md) for that pair, which a belief uses only while it has both. After a solve at rest, a robot adds any drag on its poses to its cavities, and takes out the pull of any closure that this solve did without.
+Each sum counts the closures that pull at each robot, which is how a robot knows that it lacks forces.

@@ -131,3 +131,15 @@ None of the last three lost evidence. One was the stale choice, and one the clos
 another closure. The third is a true step that is listed as a conflict, with no lost disk at all. Those two are expected failures.
 
 **Tests.** `tests/engines/clustered/fleet/test_receipts.py`, `test_two_tellings.py` and `test_forgotten_lives.py`.
+
+## The rules against loss today
+
+- Where two lives cut a path differently, a term or a sum of that robot alone gives way if the belief then uses more. The owner chooses by the same rules as its neighbours.
+- The owner repeats each term to its two keepers until they acknowledge it. A robot that has been alone hands out the copies of that time gradually, along with new ones.
+- Keepers flood receipts only if a doubled stretch costs evidence, or if a sum has a term at the wrong place of a moved tag. If no copy of a doubled term is in reach, one sum is skipped, and the keepers flood its other terms instead.
+- A custodian is one life of a robot. After a restart, a robot copies its earlier sums once it has met most of the fleet, and nobody knows more of it than its disk did. Rival sums that a partition left are absorbed whole.
+- A *sealed* sum holds one life's backlog alone, so that an overlap with an earlier life costs nobody else, or it holds path that was raw. It joins its place once every robot that may hold the same measurements in another form has been in reach for 30 s.
+- A replaced record that is still in use is a *relic*, and is kept on disk too. If its owner is gone, one holder floods it for its whole group.
+- A robot delays using a term or a sealed sum if that would remove a pin that a record names, unless another life's records place that pin well enough that no answer would feel the difference.
+- Every record, term and sum names the lives that made it. A holder skips an outcast's records and the sums that it added to, whose other terms come back as receipts.
+- After a start, a robot says that it is done only when all its log is shared or waits for a peer.

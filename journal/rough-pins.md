@@ -71,3 +71,7 @@ lost pose, so the relic would wait too. All of its owner's relics then came firs
 withdrawn. A wiped robot then got the step before the pin, counted it though it joined nothing, and had a tag 287 mm off. A piece now waits for that pin too, if nothing raw leads to it and its seqs follow summed ones.
 
 **Tests.** `tests/engines/clustered/test_frame_origins.py`, case 9104195 of `tests/virtual/test_second_lives.py`, `tests/engines/clustered/fleet/test_rough_pins.py`, `tests/engines/clustered/test_remainder.py`, and cases 7, 126, 289 and 1015 of `tests/virtual/test_lost_disks.py`.
+
+## In the status
+
+Where two lives of a dead robot cut its path differently, `left_out` lists the rest of the piece that can't be used.

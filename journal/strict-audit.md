@@ -54,3 +54,16 @@ The watcher used to time its snapshots by the engine's reviews. It now goes by `
 a false "settled" fails the run, so the flag can be trusted to mean one snapshot a robot. With 50 robots on 4 cores that
 was 78 snapshots while settling, twelve robots being watched closely. The price: a robot that is right before it says so
 is timed late, by up to the last call before 30 s.
+
+## Every allowance today
+
+Ranges alone can fit a mirror image as well as the place itself. The audit searches for both, starts from the answer's own side too, and holds the answer to the lowest cost that it finds.
+Where its own solves leave a landmark or a frame in two places or on an arc, a local frame is no fault, and error bars may cover the other place. They may also cover:
+
+- a rejected prior or survey, if as many are rejected there as used, or if it would fit about as well in place of one that is used;
+- the error of odometry that no tag spans, if a step of it is rejected, a loop shows that error, or a slip of it would mend a rejected prior or survey;
+- a rejected prior, for the poses before that robot's first sighting;
+- a step that is unlike its neighbours, for the poses after that robot's last sighting.
+
+A true prior or survey may be rejected only if it misfits the map, within a false one's protection level, and only if no more true ones are lost than there are false ones. False steps that no tag spans count as one false survey there.
+In a streamed audit, an answer that keeps anything false may miss the truth in one place in a hundred.

@@ -53,3 +53,17 @@ that lowers the χ² most. That costs about eight fits, so it is tried only if a
 - Fits for this use positions in place of ranges and bearings, so that a slip of 10 m or a half turn doesn't trap them.
 - **Failed: any three sightings may be a moved tag.** With 0.3% of tags misread, three misreads of one id made 0.8% of the path raw.
   The part that moved must now be a twentieth of the longest track.
+
+## The full rule today
+
+Path stays raw in these cases:
+
+- It has under two tags in view. A stretch that no tag spans is a piece by itself, and so is a stand within such a stretch, so that a belief can do without one of its steps. The stretch stays raw as far as the second tag on each side.
+- It is in doubt, or its tags are seen loosely, or far more sharply one way than another.
+- Its term would turn the tunnel if its tags moved by a sigma.
+- It is the step after a piece with a pin near its end, or a step that jumps just before a stop.
+- It is in a local frame, or the sigmas nearby, or in most of the map, are over 2.5 m.
+
+It is flooded as a factor between its end poses, with third-order terms, or as its measurements if those are much smaller. When it is summed later, peers keep its records until they hold the sum.
+The step between two pieces goes with the later piece, or becomes a joint, which is used only beside both. Once two sums have become one, the joints between them are added to it like any other term.
+A survey that has been flooded before is only listed, in the next term.

@@ -131,3 +131,7 @@ A steep drive still makes more raw records: up to 38 in 30 m with 10 mrad tilts,
 - An inclinometer that measures one axis is exact, but keeps its path raw.
 - A stand-in conditional, made for another life's pin, takes up from its own path alone.
 - Sharp tilts hold tags in a line, or two tags, rigidly. Such path is exact, but stays raw.
+
+## The term in short
+
+A term of path with tilts has two more rows: the pitch and the roll of three of its tags. In the mine's frame up is z, and each local frame solves for its own.

@@ -50,3 +50,7 @@ I first took every unsealed sum for new path, which needs no record. But 0.3.0 h
 
 **Checked** on folders that 0.2.0, 0.3.0 and 0.4 made in virtual time: three mines, one of them in 3D, each with the whole fleet, and without its first or its last robot, and with a kill 0.6 s into the start.
 All 27 had every measurement, and were within 0.8 mm and 0.05 mrad.
+
+## Closures with a robot that never returns
+
+A folder of release 0.2 keeps these as the forces that were agreed then. A belief leaves them out once new path passes their tags, since nobody can revise them.

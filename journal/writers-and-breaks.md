@@ -76,3 +76,8 @@ Bytes sent by 16 robots of `underfold` in 150 s of virtual time, on seeds 1 to 3
 The names add 0 to 30 B to the 11.7 kB of sums that one robot hears.
 
 Milestones were measured later, in the same way: 1,601, 1,642 and 1,832 kB became 1,599, 1,684 and 1,839. We reckon 5 B in a state, or 2% of a link at 400 robots.
+
+## When each robot can tell
+
+A new drive on a copy of a running disk shows by its `t`, which jumps by 3 s or more where the first drive's did not. If `t` just runs on, the robot may need 15 s of driving to tell, and its peers 1,024 measurements.
+If its old neighbours have all restarted, only the robot can tell, once the drive is as long as what was lost.
