@@ -72,3 +72,7 @@ def test_the_command_fails_on_textbook_propagation_and_names_the_seed():
     assert result.exit_code == 1
     assert "of the batch's sigma" in result.output
     assert "driftmap search --engine loopy --seed 0" in result.stdout
+
+
+def test_closures_to_an_absent_robot_are_promoted_once_their_lost_path_is_issued_raw():
+    require_no_violation(AIMS["tilts"](9511160))
