@@ -51,3 +51,6 @@ always empty, so no format changes. At rest a robot that has lived before compar
 Flooded terms keep their needs, so they are counted from those. Separator sums were too, but two closures on one pose counted once, and a robot that lacked one said "settled".
 Now a sum's one count is of both its sides, and an increment may state it for an inner side that gains no range. Sums of earlier releases have no counts, so at the upgrade each robot publishes one record with its own, by peer (`issuing/uncounted.py`).
  The search excuses this stall only for a robot that has lost notes, and has a closure whose other end is away or has lost notes too.
+
+Holders at first dropped the gains of a side with no new range, and so the count of such an increment, until their next start. The custodian then counted on from too low
+a number: a robot of the upgraded 0.3 folders reported 17 of 19. It showed once more closures went to separator sums, in several increments.

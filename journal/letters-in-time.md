@@ -46,3 +46,7 @@ The letters can't be made to follow the map alone. Each closure moves the peer's
 With 2,000 closures a minute between two robots, nearly all are promoted. Of 269 s under the profiler, 56 compared every two conditionals, which is now an index. Reviewing relics takes 46 more, and renewing conditionals 60.
 
 MRCLAM has no such closures. Of 208 s for its first 200 s, 94 select again with the sensors' biases taken out, mostly from a cold start.
+
+**A fault of the quick start.** A start shelves a closure to an absent peer unless a raw record spans its pose. After a lost archive that record may be issued a step later,
+and 29 closures stayed shelved until the next start promoted them, which changed a variance by 0.18% (`--aim tilts --seed 9511160`). The shelf is now looked over
+whenever path is issued, which reads nothing from the log.
