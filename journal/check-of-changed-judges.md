@@ -165,7 +165,7 @@ The last two now fail the product, so both are expected failures.
 | the mean of an unsettled `/v1/pose` may go by the last solve | yes, since the call may rest on it. A mean moved by 0.5 m still fails | | |
 | the skips beside a rejected anchor, a gap or a conflict are gone; routes' clearance is judged | stricter | | |
 | `Asker.last_look` (by reading) | yes: a run with a short `--settle` failed a refusal that is allowed. It waits for that refusal alone, and not beyond promise 4's 30 s | | |
-| the streamed audit's nearer bounds and deadline (by reading) | a rough bound was labelled exact. What is left unproved is still never called held | | |
+| the streamed audit's nearer bounds and deadline (81d8add) | a rough bound was labelled exact. What is left unproved is still never called held | it caught all sigmas at 0.998, and each of three single poses at 0.99 | the same |
 
 The audit still imports only `geometry`, `model` and `system`, and none of `geometry/vertical.py`. But its rules for jitter and for steep tilts were written with the robots', and have the same constants.
 So they check the robots' arithmetic, and not the idea. That is how the rough floor got past both.
@@ -180,7 +180,8 @@ So they check the robots' arithmetic, and not the idea. That is how the rough fl
 | `test_a_tag_that_only_summed_misreadings_place_...` | it asks for less, as a limit |
 | `test_what_a_robot_holds_of_known_ground_...` has a mark again (8380a9a) | right, and no regression. At 7ad71ab the robot held 2,656 and then 4,216 bytes, while its links counted 3,256. Now it holds 2,690 and 4,224 |
 | `test_one_survey_may_lose_to_a_stretch_...` | as strict. It tests the judge, and now has to plant the miss |
-| `test_unnamed_tag_sizes.py` became `test_tag_sizes.py` | stricter: the same inputs, and every robot's poses and tags |
+| `test_unnamed_tag_sizes.py` became `test_tag_sizes.py` | stricter: the same logs, and every robot's poses and tags. One case now rightly waits until the robots have met |
+| the mark on 9300511 | removed with its test, since that seed passes in `test_second_lives.py` |
 | `test_warming_up_...`, `test_coarsening`, `test_lone_wrong_ids`, the packed cubic terms and the stubs | as strict (by reading) |
 | all other marks that were removed | the same input, and the same assertion or more |
 
@@ -194,6 +195,7 @@ So they check the robots' arithmetic, and not the idea. That is how the rough fl
 | notes that were lost before the upgrade | two worlds, but the robot says nothing, and there is no test. **Open** |
 | a bias that too few tags have shown; a lone robot's tag size; an inclinometer's offset on a straight drive | undecidable. The status says so, though the pose's own answer does not |
 | a prior whose one witness is a tag or a far sighting; two false surveys | undecidable, and `protection_m` says so. The row also names a step, for which I found no test |
+| a false *survey* that beats a short run of closures | **not proved.** Tests hold it only to `protection_m`, but that row names no survey, and the same tie is covered where the run wins. Tags are 28 to 501 sigma off with no conflict, which is an expected failure now |
 | a lone wrong id among tails as long | undecidable, with a note and a test |
 | a misread id that 0.3.0 summed | undecidable, and `lookalikes` says so. The same log, posted today, gets the other verdict |
 | a closure to a new drive with a wrong clock; raw path tied near an old disk's end | accepted by reading. Their tests hold the answer, but build one world only |

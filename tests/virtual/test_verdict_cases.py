@@ -5,7 +5,6 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from driftmap.virtual.aims import AIMS
 from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Case, Trial
 
@@ -15,13 +14,4 @@ CASES = msgspec.json.decode(Path(__file__).with_name("verdict_cases.json").read_
 @pytest.mark.parametrize("case", CASES, ids=lambda case: str(case.world.seed))
 def test_only_what_is_false_gets_the_blame(case):
     outcome = Trial(case, "clustered").run()
-    assert outcome.violation is None, describe(outcome)
-
-
-@pytest.mark.long
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a joint may be used beside another life's telling"
-)
-def test_a_settled_map_is_right_where_a_wiped_robots_two_tellings_meet():
-    outcome = Trial(AIMS["any"](9300511), "clustered").run()
     assert outcome.violation is None, describe(outcome)
