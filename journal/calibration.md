@@ -82,6 +82,21 @@ Only its closures and its prior show that, and they are rejected or reach the ma
 **One robot's tag size** is covered on raw path. In a sum it is not, since nothing is left to say who disagreed with whom. A second vector, for the camera's blame, would be diluted by the other robots' wheels.
 The owner could compare its spans with the map and publish its stretch, which beliefs would weigh by its share of each sum. That is not built, so `off_scale.py` stays.
 
+## A tunnel before the first tag
+
+Only raw pieces stated a calibration, so [an error that was learnt after the last of them](cost-of-deep.md#an-error-that-is-learnt-after-the-raw-path) never reached them.
+These are straight drives with a prior, an untagged tunnel and then 40 m of tags. Each figure is the worst pose's distance from the truth, in sigmas.
+
+| tunnel | error | before | with one piece issued again |
+| --- | --- | --- | --- |
+| 40 m, two seeds | wheels 2% long | 12.0, 11.8 | 3.2, 1.3 |
+| 80 m | wheels 2% short | 17.4 | 1.4 |
+| 40 m | a gyro's bias of 0.2°/s | 6.9 | 0.7 |
+
+The audit can call that width inflated. A lone robot's wheels and camera explain its log equally well, within 0.01 in χ², and the audit allows only for the one that wins.
+A camera's error moves nothing in the tunnel. It blamed the camera in 3 of 5 drives with 80 m of tunnel, and failed just those. With 40 m it blamed the camera as often, and failed none.
+It should allow for either of two explanations that tie, which is not built (`test_the_audit_allows_the_width_that_this_takes`).
+
 ## What failed
 
 - **Slopes from measured values.** A measured range shares its noise with its residual, so sound ranges showed a stretch, and one tag's variance was 5 m² for under 0.01. Slopes are now from fitted values.
