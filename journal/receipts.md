@@ -103,6 +103,24 @@ case 1115 0.97 of the batch's sigma. Using outdated conditionals instead put a t
   one, which can't give way. So what it sent depended on when it was asked.
 - **A closure with no need.** One that was agreed on summed path, and sent after that path had become raw, named no need of it: 3 mrad.
 
+## A sound sum that was annulled
+
+In aimed seed 84024 two closures of a dead robot were lost. We first took their sum to be skipped for an overlap, but it had been annulled.
+
+1. Two tags of the subtracted piece had a second track, from a short piece that was not joined yet. An amendment can't tell which track it
+   means, so the judge leaves those rows out until it has decided. The remaining third of the subtraction took more than the sum had: along
+   one direction, a curvature of −5.5 million against the sum's 2.1. The judge called that unsound, and an owner annulled the sum for good.
+2. Living owners issued their parts again. The dead robot's had copies in reach, but receipts passed over void sums.
+
+| change | by itself |
+| --- | --- |
+| Keepers flood the terms of a void sum whose owners can't issue them again | The seed passes, but the sum is still annulled, and a living robot's path is issued again |
+| The same for a sum that is unsound and not void, as when all its owners are dead | Where every subtraction is made to fail, it saves 7,179 measurements of two dead robots |
+| A subtraction names its sum (`Claim.taken_from`), and lies on that sum's tracks | No sum is annulled in that seed |
+
+All three are in. We did not try to subtract inside the sum's own table, since rows with nothing but rounding would then enter its layout.
+Where a tag ends up at two places, the last solve still gives the subtraction the place that its rows fit best.
+
 ## Measured
 
 Sixteen robots of `underfold`, 120 s in virtual time, with and without copies:

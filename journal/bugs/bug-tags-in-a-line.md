@@ -14,6 +14,6 @@ is only unplaced is spared while one of its owners is out of reach, since that o
 
 **Not built.** Issuing again with no such record. A later conditional could place the sum, which would displace the raw path after its owner had withdrawn its conditionals.
 
-**Cost.** Dead robots' parts of an unsound sum stay out, as they were. The status lists them.
+**Cost.** Dead robots' parts of an unsound sum stayed out. Their keepers now flood them (`../receipts.md`), and the status lists any that are still out.
 
 **Tests.** `test_tags_in_a_line.py` and `test_barred_sums.py` in `tests/engines/clustered/fleet`.

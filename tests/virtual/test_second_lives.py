@@ -3,6 +3,7 @@
 import pytest
 
 from driftmap.engines.clustered.sums import delivery, keeping
+from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.virtual.aims import second_lives
 from driftmap.virtual.trial import case_for
 from tests.virtual.test_search import cases_in, require_no_violation
@@ -98,9 +99,11 @@ def test_a_short_log_withdraws_no_term_that_those_beyond_it_rest_on(seed):
     require_no_violation(CASES[seed])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="two closures stay in a shared sum that is skipped")
-def test_a_first_lifes_closures_outlast_their_sum():
+def test_a_first_lifes_closures_outlast_their_sum(monkeypatch):
+    annulled, annul = [], Holdings.annul
+    monkeypatch.setattr(Holdings, "annul", lambda x, side: annulled.append(side) or annul(x, side))
     require_no_violation(second_lives(84024))
+    assert not annulled  # The sum is sound, though the term that is subtracted has tags with two tracks.
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a protection_m of 5 mm is over 1.5 times the audit's")

@@ -4,13 +4,14 @@ A landmark's best track keeps the landmark's own node. That another track is the
 *association*: a made-up claim, which is tested like a doubtful one.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind
 from driftmap.gaussian.problem import Problem
-from driftmap.gaussian.ragged import found
+from driftmap.gaussian.ragged import found, ints
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Ints
 from driftmap.outliers.structure import forest
@@ -26,6 +27,7 @@ class Tracks:
     body: Ints  # By node: its body's smallest node, or NOWHERE.
     copies: Ints  # For each extra track: its landmark's node,
     partner: Ints  # and the track that it is associated with.
+    subtracting: Ints  # The ends of amendments that are on the tracks of the sum which they are taken from.
 
     def merged(self, chosen: Bools) -> tuple["Tracks", Ints]:
         """With the chosen extra tracks made one with their partners. Also returns each node's new number."""
@@ -33,14 +35,14 @@ class Tracks:
         kept, node = np.append(np.ones(given, dtype=bool), ~chosen), np.arange(len(self.body))
         node[~kept] = self.partner[chosen]
         node[:] = (np.cumsum(kept) - 1)[node[node]]
-        return Tracks(
-            node[self.end_node], self.body[kept], self.copies[~chosen], node[self.partner[~chosen]]
-        ), node
+        copies, partner = self.copies[~chosen], node[self.partner[~chosen]]
+        return Tracks(node[self.end_node], self.body[kept], copies, partner, self.subtracting), node
 
     def problem(self, given: Problem) -> Problem:
         """The given claims and nodes, then the associations and the extra tracks.
 
-        A table that borrows a landmark with several tracks can't yet tell which it means.
+        A table that borrows a landmark with several tracks can't yet tell which it means. One that subtracts
+        can, and must: without some of its rows, the rest would take more from the sum than the sum has.
         """
         group, count = given.group, len(self.copies)
         if not count:
@@ -56,6 +58,7 @@ class Tracks:
             for i, landmark in enumerate(given.keys.ids_of(self.copies).tolist())
         ]
         unsure = given.borrowed & given.is_table[given.end_claim] & np.isin(self.end_node, self.copies)
+        unsure[self.subtracting] = False
         pairs = np.stack([given.node_count + np.arange(count), self.partner], axis=1)
         end_node = np.append(np.where(unsure, 0, self.end_node), pairs)
         return Problem(group, given.claims + made_up).rewired(end_node, self.copies)
@@ -100,4 +103,20 @@ def tracks_of(
     ]
     body[end_node[leaders]] = body[ends.anchor[leaders]]
     partner = np.where(partner == node[extra], landmark[extra], partner)
-    return Tracks(end_node, body, landmark[extra], partner), leaders
+    meant = dict(_taken_from(problem, seen))
+    end_node[ints(meant)] = end_node[ints(meant.values())]
+    return Tracks(end_node, body, landmark[extra], partner, ints(meant)), leaders
+
+
+def _taken_from(problem: Problem, seen: Ints) -> Iterator[tuple[int, int]]:
+    """Each end of an amendment that subtracts, with its sum's end at that landmark.
+
+    Where two of the sum's bodies have the landmark, the one that shares more with the amendment comes last.
+    """
+    node, claims = problem.end_node, problem.claims
+    for at in np.flatnonzero(problem.of_kind(Kind.AMENDMENT)).tolist():
+        if names := claims[at].taken_from:
+            own = {int(node[end]): end for end in range(*problem.end_start[at : at + 2])}
+            shared = seen[np.isin(node[seen], ints(own))]
+            bodies = (shared[problem.end_claim[shared] == n] for n, x in enumerate(claims) if x.name in names)
+            yield from ((own[node[end]], end) for body in sorted(bodies, key=len) for end in body.tolist())

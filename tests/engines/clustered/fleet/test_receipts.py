@@ -5,9 +5,12 @@ from msgspec.structs import replace
 
 from driftmap.audit.auditor import Auditor
 from driftmap.engines.clustered.sums import keeping
+from driftmap.engines.clustered.sums.held import DROPPED_NAMES
 from driftmap.engines.clustered.wire import kept
 from driftmap.engines.clustered.wire.terms import NAME_BYTES, Addressed
-from driftmap.engines.clustered.wire.topics import RECEIPT_TOPICS
+from driftmap.engines.clustered.wire.topics import RECEIPT_TOPICS, VOID_TOPICS
+from driftmap.gaussian.soundness import UnsoundClaimError
+from driftmap.outliers import map_graph
 from tests.engines.clustered.fleet.contact import lost, moments
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import located
@@ -166,3 +169,16 @@ def test_whoever_has_the_newest_copies_of_an_owner_that_has_gone_hands_them_on()
     table, had = twice_summed(first_life_s=30.0, loses=never_arrives)
     last = had[0].evidence.included[OWNER][-1, 1]
     assert [*table.engine(1)._mapper._kept.between(OWNER, last, last)]
+
+
+@pytest.mark.parametrize("dead", [[], [OWNER], [OWNER, 0], [OWNER, 2]])
+def test_an_unsound_sum_costs_no_dead_robots_terms(dead, monkeypatch):
+    def refuses_to_subtract(problem, selected):
+        for claim in (x for x in problem.claims if x.name[0] == DROPPED_NAMES):
+            raise UnsoundClaimError(claim)
+        return corrected(problem, selected)
+
+    (table, had), corrected = twice_summed(), map_graph.corrected
+    monkeypatch.setattr(map_graph, "corrected", refuses_to_subtract)
+    assert meet(table, had, dead) == []
+    assert any(record.topic in VOID_TOPICS for record in table.records)

@@ -7,24 +7,25 @@ left out after that, as when no copy of a doubled term is in reach, they flood t
 which can be believed without their sum. The cost may also be a pin that only the other telling has.
 
 Nothing is flooded while the overlap costs nothing, or only what a robot in reach is about to issue again.
-A term is also flooded if its sum has it at the wrong one of a tag's two places.
+A term is also flooded if its sum has it at the wrong one of a tag's two places, or if no belief can use its
+sum and its owner can't issue it again.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterator, Set
 from functools import cache
 from math import inf
 
 import numpy as np
 
+from driftmap.engines.clustered.belief.flaws import Flaws
 from driftmap.engines.clustered.evidence.evidence import choose
-from driftmap.engines.clustered.evidence.misplaced import Places
 from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.evidence.relics import Relics
 from driftmap.engines.clustered.issuing.second_places import SecondPlaces
 from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
 from driftmap.engines.clustered.sums.held import SIDES
-from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.keeping import CUSTODIANS_TURN, KeptTerms
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.model.arrays import Ints
@@ -35,17 +36,24 @@ TURN_S = 0.6  # A term's keepers take turns, twice over. The last ends before an
 class Overlaps:
     """What the sums and records that a belief leaves out have in common with it, and what they don't."""
 
-    def __init__(self, holdings: Holdings, raw: RawRecords, relics: Relics, unpinned: Set[int]) -> None:
+    def __init__(
+        self, holdings: Holdings, raw: RawRecords, relics: Relics, unpinned: Set[int], unsound: Set[Side]
+    ) -> None:
         self.doubled = self.lacking = self.dropped = Coverage()  # The last are terms that are taken out.
+        self.annulled = Coverage()  # What void or unsound sums have, and nothing has replaced.
         self.at_a_cost = defaultdict[int, bool](bool)  # By owner: whether its overlap costs others too.
         items = [x.account.ranges for x in (*raw.items(), *relics.items()) if holdings.meets(x.rows)]
         are_spare = (holdings.has(*row) and row[0] not in unpinned for x in items for row in x.tolist())
-        if holdings.skipped <= holdings.void and all(are_spare):
+        useless = {side for side in (*holdings.void, *unsound) if side[0] in holdings.sums}
+        void = [holdings.sums[x].account(side).ranges for x, side in useless]
+        are_replaced = (holdings.has(*row) for rows in void for row in rows.tolist())
+        if holdings.skipped <= holdings.void and all(are_spare) and all(are_replaced) and not unsound:
             return
-        choice = choose(holdings, raw.items(), relics.items())
-        sides = {(name, side) for name in holdings.sums for side in SIDES} - holdings.void - {*choice.sides}
+        choice = choose(holdings, raw.items(), relics.items(), useless - holdings.void)
+        sides = {(name, side) for name in holdings.sums for side in SIDES} - useless - {*choice.sides}
         unused = [(holdings.sums[name], holdings.sums[name].account(side).ranges) for name, side in sides]
         used, doubled, lacking = choice.coverage.rows(), list[Ints](), list[Ints]()
+        self.annulled = Coverage.of_all([without_rows(rows, used) for rows in void])
         # A sum that an outcast has added to doubles nothing. Its other terms are all that is wanted of it.
         lacking += [without_rows(rows, used) for held, rows in unused if holdings.is_tainted(held.absorbed)]
         unused = [(held, rows) for held, rows in unused if not holdings.is_tainted(held.absorbed)]
@@ -60,26 +68,28 @@ class Overlaps:
 
     @property
     def costs(self) -> bool:
-        return bool(self.lacking.sizes or self.at_a_cost)
+        return bool(self.lacking.sizes or self.annulled.sizes or self.at_a_cost)
 
 
 class Receipts:
     def __init__(self, holdings: Holdings, raw: RawRecords, relics: Relics, kept: KeptTerms) -> None:
         self._holdings, self._raw, self._relics, self._kept = holdings, raw, relics, kept
         self._unpinned: Set[int] = frozenset()  # As in `Flaws`.
-        self._overlaps = Overlaps(holdings, raw, relics, self._unpinned)
+        self._unsound: Set[Side] = frozenset()
+        self._overlaps = Overlaps(holdings, raw, relics, self._unpinned, self._unsound)
         self._second_places, self._misplaced = SecondPlaces(holdings, kept), dict[bytes, int]()
         self._looked: object = None  # What there was at the last look.
         self._weighed: object = None
         self._due_s: dict[bytes, float] = {}
         self.wake_s = inf
 
-    def look(self, places: Sequence[Places] | None = None, unpinned: Set[int] = frozenset()) -> bool:
+    def look(self, flaws: Flaws | None = None) -> bool:
         """Whether anything is left out. Call it after a solve: only overlaps of sums are noticed sooner."""
-        if places is not None:
-            self._misplaced = dict(self._second_places.misplaced(places))
-            self._unpinned = unpinned
-        self._overlaps = Overlaps(self._holdings, self._raw, self._relics, self._unpinned)
+        if flaws:
+            self._misplaced = dict(self._second_places.misplaced(flaws.places))
+            self._unpinned = flaws.unpinned
+            self._unsound = {x.source for x in flaws.barred if x.is_unsound and isinstance(x.source, tuple)}
+        self._overlaps = Overlaps(self._holdings, self._raw, self._relics, self._unpinned, self._unsound)
         self._weighed = None
         self._misplaced = {x: n for x, n in self._misplaced.items() if not self._holdings.has_receipt(x)}
         return self._overlaps.costs or bool(self._misplaced)
@@ -94,8 +104,9 @@ class Receipts:
             self._looked = holdings.upsets
             self.look()
         owners = {x for x, to_others in self._overlaps.at_a_cost.items() if to_others or not can_reissue(x)}
-        if self._weighed != (weighed := (owners, self._kept.version if self._overlaps.costs else 0)):
-            turns, self._weighed = self._misplaced | dict(self._wanted(owners)), weighed
+        gone = {x for x in self._overlaps.annulled.sizes if not can_reissue(x)}
+        if self._weighed != (weighed := (owners, gone, self._kept.version if self._overlaps.costs else 0)):
+            turns, self._weighed = self._misplaced | dict(self._wanted(owners, gone)), weighed
             self._due_s = {x: min(self._due_s.get(x, inf), now_s + TURN_S * n) for x, n in turns.items()}
         due = [body for body, due_s in self._due_s.items() if now_s >= due_s]
         for body in due:
@@ -103,18 +114,22 @@ class Receipts:
         self.wake_s = min(self._due_s.values(), default=inf)
         return due
 
-    def _wanted(self, owners: Set[int]) -> Iterator[tuple[bytes, int]]:
-        """The kept terms that a sum has with no receipt, each with its turn. Those owners' are doubled."""
+    def _wanted(self, owners: Set[int], gone: Set[int]) -> Iterator[tuple[bytes, int]]:
+        """The kept terms that a sum has with no receipt, each with its turn.
+
+        Those `owners` have doubled ones, and those that are `gone` have annulled ones.
+        """
         holdings, overlaps = self._holdings, self._overlaps
 
         @cache
-        def unreceipted(name: int) -> list[Coverage]:
-            sides = (side for side in SIDES if (name, side) not in holdings.void)
+        def unreceipted(name: int, even_void: bool) -> list[Coverage]:
+            sides = (side for side in SIDES if even_void or (name, side) not in holdings.void)
             return [Coverage.of(holdings.sums[name].account(side).ranges) for side in sides]
 
-        for owner in sorted({*overlaps.lacking.sizes, *overlaps.dropped.sizes, *owners}):
+        for owner in sorted({*overlaps.lacking.sizes, *overlaps.dropped.sizes, *owners, *gone}):
             doubled = overlaps.doubled if owner in owners else Coverage()
-            seqs = np.vstack([x.ranges(owner) for x in (doubled, overlaps.lacking, overlaps.dropped)])
+            wanted = doubled, overlaps.lacking, overlaps.dropped, overlaps.annulled
+            seqs = np.vstack([x.ranges(owner) for x in wanted])
             for copy in self._kept.between(owner, int(seqs.min()), int(seqs.max())):
                 fresh = (body for body in copy.bodies if not holdings.has_receipt(body))
                 for body, term in ((body, Addressed.from_bytes(body)) for body in fresh):
@@ -122,9 +137,9 @@ class Receipts:
                     held = holdings.find(term.sum)
                     if holdings.is_tainted(term.head.absorbed):
                         continue
-                    if not (held and any(side.has_all(rows) for side in unreceipted(held.name))):
+                    if not (held and any(x.has_all(rows) for x in unreceipted(held.name, owner in gone))):
                         continue
                     if doubled.meets(rows) or (copy.turn < CUSTODIANS_TURN and overlaps.dropped.meets(needs)):
                         yield body, copy.turn
-                    elif overlaps.lacking.has_all(rows):
+                    elif overlaps.lacking.has_all(rows) or (owner in gone and overlaps.annulled.meets(rows)):
                         yield body, CUSTODIANS_TURN + 1 + copy.turn
