@@ -157,6 +157,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Trying to break two logs of one id](breaking-second-lives.md)
 - [Trying to break retirement](breaking-retirement.md)
 - [Trying to break tilts, calibration, `supersedes` and the newest poses](breaking-tilts-and-poses.md)
+- [Trying to break joined sums, rejections by the map, and the wider calibration](breaking-joined-sums.md)
 
 ## Designs that have been replaced
 

@@ -13,6 +13,12 @@ from driftmap.virtual.twists import CheckSurvey, DeadOdometry, NewDrive, Park, T
 from driftmap.virtual.worlds import WORLDS, Settings, World, tilted, world_for
 
 _DISKS: tuple[Literal["empty", "stopped", "running"], ...] = "empty", "empty", "stopped", "running"
+_LONG_WORLDS = (
+    *["tagged"] * 2,
+    *["half_tagged", "no_priors", "outliers", "tight_closures", "shared_surveys", "moved_tag"],
+)
+_LOSSES = (*["old_disk"] * 4, "old_disk_unfed", *["lost_archive"] * 2, "lost_notes", "power_loss", "wipe")
+_MISHAPS = "kill", "power_loss", "custody_crash", "lost_archive", "full_disk", "kill"
 
 
 def second_lives(seed: int) -> Case:
@@ -43,6 +49,46 @@ def second_lives(seed: int) -> Case:
     if count > 3 and draw.random() < 0.5:
         episodes.append(Episode("death", (2, 0, 1, *robots[3:]), met_s - 0.6, met_s - 0.5, 0))
     return Case(World("tagged", seed, count, settings), sorted(episodes, key=lambda e: e.start_s))
+
+
+def minorities(seed: int) -> Case:
+    """A robot and one peer leave the rest. The robot forgets, and goes back to the rest without the peer.
+
+    The peer, which knows more of it, returns a minute or two later, often just after the robot has died.
+    The shift is long enough for sums to be joined meanwhile, and has few poses so that it stays cheap.
+    """
+    draw = random.Random(f"joins {seed}")
+    count, duration_s = draw.choice([3, 3, 4, 5]), draw.choice([220, 280])
+    kind = draw.choice(_LONG_WORLDS)
+    settings = _small_mine(draw, count, duration_s) | {
+        "rates.poses_per_s": 3,
+        "rates.speed_m_s": 1,
+        "rates.closures_per_min": draw.choice([0, 3, 8]),
+    }
+    episodes = _forgetting_apart(draw, tuple(draw.sample(range(count), count)), duration_s)
+    for _ in range(draw.randint(0, 3)):
+        start_s, mishap = draw.uniform(20, duration_s - 10), draw.choice(_MISHAPS)
+        shuffled, end_s = tuple(draw.sample(range(count), count)), start_s + draw.uniform(0.2, 10)
+        episodes.append(Episode(mishap, shuffled, start_s, end_s, draw.randrange(2**16)))
+    return Case(World(kind, seed, count, settings | WORLDS[kind]), sorted(episodes, key=lambda e: e.start_s))
+
+
+def _forgetting_apart(draw: random.Random, robots: tuple[int, ...], duration_s: float) -> list[Episode]:
+    """The first robot forgets what only the second has heard. The first and the third may die."""
+    split_s = draw.uniform(30, 80)
+    backup_s, back_s = split_s + draw.uniform(-15, 15), split_s + draw.uniform(25, 70)
+    met_s = min(back_s + draw.uniform(70, 140), duration_s + 4)
+    loss = draw.choice(_LOSSES)
+    episodes = [
+        Episode("partition", robots, split_s, back_s, 1),
+        Episode(loss, robots, backup_s if loss.startswith("old_disk") else back_s - 1, back_s - 0.01, 0),
+        # The peer is cut off just after the partition's repair, which would undo the cut.
+        Episode("isolate", robots[1:] + robots[:1], back_s + 1e-6, met_s, 0),
+    ]
+    for dying in draw.sample([robots[0], robots[0], robots[2]], draw.choice([0, 1, 1, 2])):
+        dead_s, others = met_s + draw.uniform(-10, 1), sorted({*robots} - {dying})
+        episodes.append(Episode("death", (dying, *others), dead_s - 0.1, dead_s, 0))
+    return episodes
 
 
 def glimpses(seed: int) -> Case:
@@ -192,6 +238,7 @@ def tilts(seed: int) -> Case:
 AIMS: dict[str, Callable[[int], Case]] = {
     "any": case_for,
     "second-lives": second_lives,
+    "minorities": minorities,
     "glimpses": glimpses,
     "new-drives": new_drives,
     "failing-drives": partial(new_drives, is_failing=True),
