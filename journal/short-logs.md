@@ -90,3 +90,10 @@ In 9600195 a joint came *after* its new piece, and needed only that piece's firs
 **Left.** In aimed schedule 84024, two closures of a first life stay in a shared sum that is skipped, and get no receipts. We have not found why it is skipped.
 
 **Tests.** `fleet/test_short_logs.py`, `fleet/test_far_sightings.py` and `test_remainder.py` under `tests/engines/clustered/`, and `tests/virtual/test_second_lives.py`.
+
+## Stand-ins from withdrawn path
+
+In seed 7301349 a robot lost its archive, shared its summed path again raw, and went on with a raw step. Its peers tied that step by an exact stand-in. Then it got its sums back,
+withdrew the raw path, and died 0.4 s later, before the step's conditional had gone out. Exact stand-ins were made from live records only, so the pin became a rough one, the belief
+did without it, and the step was lost. Now relics serve too, and an owner's stay while any of its pins has a stand-in. We first suspected the later conditionals at rest and the
+spare room for copies, and reverted neither. For a while the case seemed mended by another fix: stopping the virtual clock to look adds a turn, and that alone hid the loss.
