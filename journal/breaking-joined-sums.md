@@ -29,6 +29,9 @@ None counted a measurement twice or had a wrong mean. The six are frozen in `tes
 
 Three of them came from the 50 or so schedules that followed the first cures, so this kind is not exhausted. A wrong majority also stays dear: in 28 a healthy robot issued 400 measurements again, raw.
 
+`driftmap search --aim minorities` draws the first kind, with the same seeds. Of its first 20 fresh seeds, 90000 failed: a robot loses its archive and dies just before the peer returns,
+and a survivor loses 6 of its measurements for good. That is **open** and not traced, and is frozen beside the six.
+
 ## True measurements that the map rejected
 
 | measurement | why it was rejected | now |

@@ -4,10 +4,13 @@ import pytest
 
 from tests.virtual.test_search import cases_in, require_no_violation
 
+OPEN = {217: "nothing ties one pin's raw path", 90000: "six of a dead robot's measurements are lost"}
+
 
 def marked(case):
-    lost = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing ties one pin's raw path")
-    return pytest.param(case, marks=[lost] * (case.world.seed == 217), id=str(case.world.seed))
+    reason = OPEN.get(case.world.seed)
+    marks = [pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)] if reason else []
+    return pytest.param(case, marks=marks, id=str(case.world.seed))
 
 
 @pytest.mark.parametrize("case", [*map(marked, cases_in("minorities.json"))])
