@@ -31,6 +31,7 @@ Three of them came from the 50 or so schedules that followed the first cures, so
 
 `driftmap search --aim minorities` draws the first kind, with the same seeds. Of its first 20 fresh seeds, 90000 failed: a robot loses its archive and dies just before the peer returns,
 and a survivor loses 6 of its measurements for good. That is **open** and not traced, and is frozen beside the six.
+So are three later seeds: 90018 loses 4 measurements, 90026 loses 365, and in 90023 stored closures are not joined to their other ends in time.
 
 ## True measurements that the map rejected
 
