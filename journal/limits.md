@@ -53,3 +53,5 @@ known issues, or one of these. The test for being here is that two worlds give a
 | case | the argument |
 | --- | --- |
 | wheels that spin unseen, against up to four closures from one spot | the data are those of sound wheels and one false run, which is far more common. A stand is covered even then, and so is [any slip against a prior or survey](ties-that-no-contest-saw.md) |
+
+A second reader [did not accept](check-of-changed-judges.md#the-new-limits) the proofs for a mild closure beyond an old disk's guard, for a long new drive whose neighbours have all restarted, or for notes lost before the upgrade. Those three stay among the known issues.
