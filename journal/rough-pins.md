@@ -69,6 +69,8 @@ lost pose, so the relic would wait too. All of its owner's relics then came firs
 
 **Raw path may not know that it hangs from a sum** (schedule 9600087). An owner that had lost its archive issued a step while the path before it was raw, so the step named no tie. The sum came back, and that raw path was
 withdrawn. A wiped robot then got the step before the pin, counted it though it joined nothing, and had a tag 287 mm off. A piece now waits for that pin too, if nothing raw leads to it and its seqs follow summed ones.
+That rule first took every anchor outside a piece's own poses for the end of earlier path. But a run's first pose has a record of its own, so a new run that stayed raw after a summed one waited for good, even in its owner's belief.
+Two tests with real processes showed it. Guessing from a `start` or a prior nearby would not be exact, since a prior may be in mid-run. So a piece says by one bit that a step leads to its anchor. Older records lack the bit, and don't wait.
 
 **Tests.** `tests/engines/clustered/test_frame_origins.py`, case 9104195 of `tests/virtual/test_second_lives.py`, `tests/engines/clustered/fleet/test_rough_pins.py`, `tests/engines/clustered/test_remainder.py`, and cases 7, 126, 289 and 1015 of `tests/virtual/test_lost_disks.py`.
 

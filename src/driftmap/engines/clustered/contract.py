@@ -103,6 +103,7 @@ class Statement:
     unsure: tuple[int, int] | None = None  # The poses that it places without path which its log has lost.
     fading: int = 0  # Path beyond a conditional's window moves its pin by at most 2^-fading of a sigma.
     with_end: tuple[float, ...] = ()  # If it is unsure: its noise's correlations with the log's last pose.
+    goes_on_from: tuple[int, int] | None = None  # Of a raw piece: its anchor, if a step leads to that.
 
 
 # Whether the map has a landmark far from a point, given other landmarks' offsets from that, and its sigma.

@@ -5,10 +5,12 @@ from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.model.measurements import Sighting, Start
 from driftmap.model.messages import Change
 from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, lost, moments
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import closure, located
+from tests.engines.clustered.fleet.test_new_disks import drive, later
 
 SPARSE = {"spacing_m": 12.0, "reach_m": 11.0, "at_once": False}
 
@@ -58,6 +60,15 @@ def test_so_does_a_step_that_was_issued_while_the_path_before_it_was_raw():
     table.isolate(2)
     table.run_for(10.0)
     assert_each_is_right(moments(table.rest(), 2, 0, seed=1), table.logs)
+
+
+@pytest.mark.parametrize("has_start", [False, True])
+def test_raw_path_that_opens_a_run_waits_for_no_pin_on_the_summed_run_before(has_start):
+    table = Table({0: drive(90, 1), 1: []}).rest()
+    run = later(drive(130, 5, 30.0), table.now_s, poses=1000)
+    run = [Start(seq=0, t=0.0, pose=1000)] * has_start + run
+    table.give(0, [replace(m, t=table.now_s) for m in run if not isinstance(m, Sighting)])
+    table.rest().assert_exact()
 
 
 def after_a_stop(seed, poses=(239, 259), noise=0):

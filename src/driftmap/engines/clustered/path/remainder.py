@@ -144,6 +144,7 @@ def remainder(piece: RawPiece, logged: Chain, last_seq: int) -> Draft | None:
             first,
             said.claim.calibration,
             unsure_after,
+            goes_on=True,
         )
     )
 

@@ -57,6 +57,7 @@ class Piece:
     checked_from: int | None = None  # The checksum is of all from that pose on, if it is an earlier piece's.
     calibration: Calibration | None = None
     unsure_after: int | None = None  # And then the poses from the next to its anchor may be `unsure`.
+    goes_on: bool = False  # Whether it follows a pose to which a step leads.
 
 
 def draft(piece: Piece) -> Draft:
@@ -66,7 +67,7 @@ def draft(piece: Piece) -> Draft:
     back = [piece.first - pose for pose in (piece.checked_from, piece.unsure_after) if pose is not None]
     columns: list[Ints | list[int]] = [
         [ticks, *(number for pose, step in piece.ties for number in (pose - piece.first, step - seq))],
-        [piece.checksum, seq, (factor is not None) + 2 * bool(piece.calibration), *back],
+        [piece.checksum, seq, (factor is not None) + 2 * bool(piece.calibration) + 4 * piece.goes_on, *back],
         rounding.gaps(cover.ranges - seq),
         rounding.gaps(cover.rejected - seq),
     ]
@@ -117,8 +118,16 @@ def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> 
     said = [Statement(claim, cover, unsure=unsure)] * bool(claim or len(ranges)) + [
         singles.statement(group, owner, single, taken_s, calibration) for single in measured
     ]
+    said = [_going_on(statement, first) for statement in said] if flags & 4 else said
     ties = tuple((first + pose, seq + step) for pose, step in ticks[1:].reshape(-1, 2).tolist())
     return [replace(statement, ties=ties) for statement in said] if ties else said
+
+
+def _going_on(said: Statement, first: int) -> Statement:
+    path = said.claim.factor if said.claim and said.claim.kind is Kind.PIECE else None
+    if path and path.anchor[1] < first and len(said.cover.ranges):
+        return replace(said, goes_on_from=path.anchor)
+    return said
 
 
 def shape_of(group: Group, shape: Ints, grid: int, landmarks: int) -> tuple[Floats, Floats]:
