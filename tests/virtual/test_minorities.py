@@ -5,7 +5,6 @@ import pytest
 from tests.virtual.test_search import cases_in, require_no_violation
 
 OPEN = {
-    217: "nothing ties one pin's raw path",
     90000: "six of a dead robot's measurements are lost",
     90018: "four measurements are lost",
     90023: "stored closures are not joined to their other ends in time",
