@@ -9,7 +9,7 @@ import msgspec
 
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import request_fault
-from driftmap.fleet.folder import FleetFile
+from driftmap.fleet.folder import FleetFile, fleet_id_at
 from driftmap.history.record import Deed, Fault, Recorder
 from driftmap.model.errors import InputError
 from driftmap.system.clock import Clock
@@ -73,4 +73,8 @@ class Saboteur:
     def _machine_of(self, robot: int) -> FleetFile:
         """Its own machine is asked, since any other may be down. All have the same control port."""
         host, port = urlsplit(self._fleet.urls()[robot]).hostname, urlsplit(self._fleet.control_url).port
-        return msgspec.structs.replace(self._fleet, control_url=f"http://{host}:{port}")
+        url, fleet_id = f"http://{host}:{port}", self._fleet.fleet_id
+        # The machine that described the fleet refuses that id once it has started again, but keeps its name.
+        if (current := fleet_id_at(url)).startswith(fleet_id.partition("-")[0]):
+            fleet_id = current
+        return msgspec.structs.replace(self._fleet, control_url=url, fleet_id=fleet_id)
