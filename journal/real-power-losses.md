@@ -71,8 +71,8 @@ acknowledge and 9.4 to 15.4 s to answer. Twice it seemed to take 25 s, which fit
 since the checker kept the id of its first start. So "a whole run" was broken, and that machine's 8 robots got no final replay or restart. A SIGKILL on loopback repeats it. The checker now asks the machine for its id, and takes it if the name in it is the same.
 Showing it another machine's name, from the fleet's description, was tried first and failed the test, `tests/fleet/test_checked_machines.py`. The real machines were not run again.
 
-**One step can stay out of the evidence until the shift ends (open).** In A, robot 28's `seq` 34684 and robot 3's 35991 were steps of odometry, each taken under 2 s before its machine lost power.
-Snapshots had a hole of exactly that `seq`: 639 of them from 499 s on, and 365 from 539 s on. All else had arrived 4 s after the shift, and the map was within 1.7 mm, but these two came between 16 and 20 s after it.
+**One step can stay out of peers' evidence until the shift ends (open).** In A, robot 28's `seq` 34684 and robot 3's 35991 were steps of odometry, each taken under 2 s before its machine lost power.
+Peers' snapshots had a hole of exactly that `seq`: 639 of them from 499 s on, and 365 from 539 s on. All else had arrived 4 s after the shift, and the map was within 1.7 mm, but these two came between 16 and 20 s after it.
 That is about 100 s and 60 s after they were acknowledged, though a robot is said to share its path about every 15 s. It cost 16 s of promise 4's 30. The delay fits `FLOOD_S`
 in `sums/delivery.py`, whose 18 s count from when the owner rests, but the cause is not traced. To look for it, cut a machine's power at 479 s and another's at 519 s of A's scenario, and search the snapshots' `included` for holes. It has not been tried in virtual time.
 
