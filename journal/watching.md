@@ -74,3 +74,10 @@ Neither credits an answer before it has arrived.
 
 The second pair of runs also differ by a commit to the solver, and by about 2 s in when the radio fell quiet. A client that asks
 all 400 at once will see the larger figure.
+
+## A short run and a wiped robot
+
+A test failed once, with one robot's final answer missing. Its run had `--settle 1` at twice real speed, and that robot restarted on an empty disk as the shift ended.
+So it was asked half a second later, and could still be answering 503 while it fetched the map. The run then saved nothing for it, and called promise 4 broken after 1 of its 30 s.
+With twelve such runs at a time on three cores, 2 of 41 failed so. The last look now asks again after that one refusal, until the promise's 30 s are over, and none of 78 failed with sixteen at a time.
+A longer `--settle` in the test would have left users with the false alarm.
