@@ -30,8 +30,41 @@ None counted a measurement twice or had a wrong mean. The six are frozen in `tes
 Three of them came from the 50 or so schedules that followed the first cures, so this kind is not exhausted. A wrong majority also stays dear: in 28 a healthy robot issued 400 measurements again, raw.
 
 `driftmap search --aim minorities` draws the first kind, with the same seeds. Of its first 20 fresh seeds, 90000 failed: a robot loses its archive and dies just before the peer returns,
-and a survivor loses 6 of its measurements for good. That is **open** and not traced, and is frozen beside the six.
+and a survivor loses 6 of its measurements for good. That is **open**, and is frozen beside the six.
 So are three later seeds: 90018 loses 4 measurements, 90026 loses 365, and in 90023 stored closures are not joined to their other ends in time.
+
+## Why 90026, 90018 and 90000 lose measurements
+
+We saved what a survivor held at the end of each, and replayed its choice and its solves. In all three it still holds every lost measurement, and its first solve uses them. A later check in
+`Believer.outlook` takes them out. Our first guess, that a receipt or a copy was missing, was wrong. All three are **open**: the fixes below were tried, and are not in the source.
+
+**90026 is a moved tag.** The dead robot's path from seq 1309 on is in flooded terms, and no receipt is involved.
+
+1. Tag 10 is disputed, and the five joints of that path become joiners, so they are added to the tables that they rest on. That solve uses all of the path.
+2. Three joints (1309, 1510 and 1874) clash with a sum. `merged_in` bars such a joint once it is added to *any* table, though none of these is added to a sum that it clashes with.
+3. The other two joints need those. The three pieces from 1511 to 1873 see only tags 9, 10 and 11, and can't be placed without joints. A living owner would issue them again.
+
+The fix is to bar a joint only if it shares a claim with a sum that it clashes with.
+
+**90018 and 90000 lose closures for want of a pin.** Robot 3 also has five closures to the same path left out in each, beside the 4 and 6 that the search names.
+
+1. One life shared the path raw, and the other summed it, so the closures' pins need stand-ins. The raw path begins after summed path, at pose 183 in 90018 and at 239 in 90000.
+2. That loose start still has a hold on the pins: correlations of 0.057 to 0.61, and of 0.071 to 0.86, where 0.05 is allowed. So they get no exact stand-ins.
+3. Rough pins are refused too. They could move other answers by 6.8 and 8.5 mm, where 2.5 is allowed.
+
+But the survivor holds an unused conditional for that first pose, which looks only back, and so says what the earlier path does. `stand_ins` already closes the far end with one that looks
+only ahead. The fix is to do the same at the start.
+
+| seed | fix | the replay | the whole schedule, with both fixes |
+| --- | --- | --- | --- |
+| 90026 | `merged_in` | uses all 365, and tag 10 stays disputed | no violation |
+| 90018 | `stand_ins` | uses the four closures, with no rough pin | no violation |
+| 90000 | `stand_ins` | uses all eleven, and only pin 239 is rough | no violation |
+
+The 19 tests of `test_clashing_terms.py`, `test_clashing_first_term.py` and `test_two_tellings.py` pass with both. We ran neither fix by itself, nor any other frozen schedule, nor fresh seeds.
+
+The second fix is not finished. In 90000 the conditional that looks back is itself given a pin (152), and the solve for the first stand-in, over poses 152 to 324, did not converge. We did not find why.
+The later pins failed too, even 316, which had a stand-in before. The seed passes by a later attempt, whose context reaches pose 370. That solve should be mended before the fix goes in.
 
 ## True measurements that the map rejected
 
