@@ -75,3 +75,23 @@ The seeds differ, and seeds alone have made 5 s of difference. Twenty robots of 
 By their own entries, the whereabouts cost 4.7% of the bytes, the logs' writers up to 3.6% and the counts of closures 1.5%. Calibration costs about 8% of the CPU.
 
 Run alternately on an idle machine, 400 robots for 100 s settled in 19.8, 18.3 and 17.7 s at 717b443, and in 19.4, 20.2 and 18.5 s at 21ff7821, with 12% more CPU and 11% more bytes. All six runs kept all five promises.
+
+## With sums that join after restarts, and the wider calibration
+
+7ad71ab and c7bb102 ran alternately, three times each, with `by-the-hour` on 21 cores (seed 83003, 40 robots, 4,800 s at speed 15) beside `deep` on 11 (seed 83004, 20 vehicles, 200 s).
+The host was busy during the first three runs, and a limit of 530 s cut six audits short. A pair of figures is the first eighth of the shift and the last, which has the split.
+
+| run, in order | raw records | CPU, ms | memory, MB | a solve, ms | a restart, ms | `by-the-hour` | `deep` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| old, busy | 116, 1,154 | 31, 113 | 42, 94 | 159, 11,519 | 202, 5,070 | no verdict | nobody settled in 55 s |
+| new, busy | 217, 875 | 32, 46 | 47, 88 | 407, 5,849 | 414, 5,636 | no verdict | 30.6 s, so promise 4 broke |
+| old, busy | 115, 1,073 | 32, 42 | 41, 97 | 226, 11,829 | 504, 6,370 | no verdict | nobody settled |
+| new | 115, 216 | 32, 32 | 44, 63 | 293, 270 | 239, 277 | all held, 20.6 s | all held, 21.1 s |
+| old | 111, 1,107 | 31, 34 | 42, 97 | 162, 2,315 | 198, 4,004 | all held, 20.3 s | nobody settled |
+| new | 118, 207 | 32, 32 | 43, 62 | 267, 299 | 275, 421 | all held, 12.2 s | all held, 24.8 s |
+
+The robots need about 19 of the 21 cores, and a fleet that falls behind grows as the old one did. Two tries of the same case beside other work fell over 2,000 s behind, and showed only that.
+With seed 83105 at 916a3ca, on shared cores, 20 vehicles of `deep` took 35.1 s, of which what was sent needed 26.1 s. One robot's poses were also 1.59 times as wide as the audit's.
+
+The main job at f51cea8 (seed 84517, one run, with one or two other processes beside its first nine minutes) kept all five promises and settled in 25.1 s, with a floor of 9.8 s.
+It took 64 ms of CPU, 86 MB and 7.38 kB/s. That is half as much CPU again as at 23628ea, and a fifth more bytes, on another seed. The 40 robots above show no such rise.
