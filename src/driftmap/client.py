@@ -100,6 +100,7 @@ class Pose(Dated):
     mean: Floats
     covariance: Floats
     reckoned_s: float
+    unsolved_news: bool = False  # Whether peers' news has come since the last solve, which it may overturn.
 
 
 @dataclass(frozen=True)

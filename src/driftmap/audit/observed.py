@@ -10,7 +10,6 @@ from typing import Literal
 
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
-from driftmap.model.beliefs import Evidence
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import LinkEvent, Truth
 
@@ -93,7 +92,6 @@ class Query:
     within_m: float = 0.0  # For "nearby": the radius, if it is known.
     # For "pose" and "robots": those in reach whose logs are whole, and whose newest poses it therefore owes.
     peers: Sequence[int] = ()
-    solved: Evidence | None = None  # For "pose": that of the solve which it goes on from, if that is known.
 
 
 @dataclass(frozen=True)

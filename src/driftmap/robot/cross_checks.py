@@ -15,7 +15,7 @@ from driftmap.engines.clustered.path.screening.slips import odd_steps
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.motion import reckon
 from driftmap.geometry import Group
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Estimates
 from driftmap.model.measurements import Measurement, Odometry, Sighting
 
@@ -24,9 +24,12 @@ _RIDGE = 1e-9  # Beside an axis that is not measured, rounding leaves nothing of
 _gate = cache(gate)
 
 
-def is_refuted(gaps: Floats, covariances: Floats) -> Floats:
-    covariances = covariances * (1 + _RIDGE * np.eye(gaps.shape[1]))
-    chi2 = np.einsum("ni,ni->n", gaps, np.linalg.solve(covariances, gaps[..., None])[..., 0])
+def _ridged(matrices: Floats) -> Floats:
+    return matrices * (1 + _RIDGE * np.eye(matrices.shape[-1]))
+
+
+def is_refuted(gaps: Floats, covariances: Floats) -> Bools:
+    chi2 = np.einsum("ni,ni->n", gaps, np.linalg.solve(_ridged(covariances), gaps[..., None])[..., 0])
     return np.asarray(chi2 > _gate(gaps.shape[1]))
 
 
@@ -50,21 +53,56 @@ class Places:
         tags = {*self._solved.ids.tolist(), *(tag for _, tag in self._since)}
         return {tag: known for tag in sorted(tags) if (known := self._known(frame, tag))}
 
-    def refuted(self, frame: str, tags: Sequence[int], points: Floats, covariances: Floats) -> Floats:
-        """The gap to each tag's known place, or 0 where noise explains it. It notes those that are new."""
+    def gaps(
+        self, frame: str, tags: Sequence[int], points: Floats, covariances: Floats
+    ) -> tuple[Floats, Floats]:
+        """The gap from each tag's known place, and its covariance. A new tag is noted, and has no gap."""
         gaps, both = np.zeros(points.shape), covariances.copy()
         for n, tag in enumerate(tags):
             if known := self._known(frame, tag):
                 gaps[n], both[n] = points[n] - known[0], both[n] + known[1]
             else:
                 self._since[frame, tag] = points[n], covariances[n]
-        return np.linalg.norm(gaps, axis=1) * is_refuted(gaps, both)
+        return gaps, both
 
     def _known(self, frame: str, tag: int) -> tuple[Floats, Floats] | None:
         solved, at = self._solved, bisect_left(self._solved.ids, tag)
         if at < len(solved.ids) and (solved.ids[at], solved.frames[at]) == (tag, frame):
             return solved.means[at], solved.covariances[at]
         return self._since.get((frame, tag))
+
+
+class Surveyed:
+    """The rigid motion that fits surveys' gaps. Though each passes, together they may refute an anchor."""
+
+    def __init__(self, group: Group) -> None:
+        self._group, self._centre = group, np.empty(0)
+        self._information, self._vector = np.zeros((group.dof, group.dof)), np.zeros(group.dof)
+        self._motion, self._spread, self.refutes = self._vector, self._information, False
+
+    def add(self, points: Floats, gaps: Floats, covariances: Floats) -> None:
+        if not len(points):
+            return
+        self._centre = self._centre if len(self._centre) else points[0]
+        slopes = self._group.generators(points - self._centre)
+        weighted = np.linalg.solve(_ridged(covariances), slopes)
+        self._information = self._information + np.einsum("nai,naj->ij", slopes, weighted)
+        self._vector = self._vector + np.einsum("nai,na->i", weighted, gaps)
+        self._spread = np.linalg.pinv(self._information, rcond=_RIDGE, hermitian=True)
+        self._motion = self._spread @ self._vector
+        self.refutes = bool(
+            self._motion @ self._vector > _gate(self._group.dof) / 2
+        )  # A solve weighs otherwise.
+
+    def cover_at(self, pose: Floats) -> Floats | float:
+        """For that motion, and for a pose that only they would hold."""
+        if not self.refutes:
+            return 0.0
+        dim, errors = self._group.dim, self._spread + np.outer(self._motion, self._motion)
+        slope = self._group.generators(pose[:dim] - self._centre)
+        return cover(
+            self._group, (slope @ errors @ slope.T).trace() ** 0.5, errors[dim:, dim:].trace() ** 0.5
+        )
 
 
 def against_places(group: Group, gaps_m: Floats, points: Floats, there: Floats) -> Floats:

@@ -1,7 +1,8 @@
 """The newest pose without a solve: the last one that was solved for, carried on by odometry.
 
 That is an estimate from a part of what the robot holds, with its own covariance, so no batch is wider. New
-sightings, surveys and priors don't move it. Where they contradict it, it is widened (see `cross_checks`).
+sightings, surveys and priors don't move it. Where they or peers' surveys contradict it, it is widened (see
+`cross_checks`). Only a solve can weigh the rest of peers' news, so the answer says when there is any.
 """
 
 from collections import deque
@@ -12,15 +13,17 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.chain.chain import noise_roots
+from driftmap.engines.clustered.wire.singles import Single
 from driftmap.gaussian.widening import pose_turns, widened
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats
-from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence, Provenance, local_frame_name
+from driftmap.model.beliefs import MINE_FRAME, Estimates, Provenance, local_frame_name
 from driftmap.model.measurements import Measurement, Noisy, Odometry, PosePrior, Survey
 from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 from driftmap.robot.admission import Admitted
-from driftmap.robot.cross_checks import GROSS, Places, Stretch, against_places, cover, is_refuted
+from driftmap.robot.cross_checks import GROSS, Places, Stretch, Surveyed, against_places, cover, is_refuted
 from driftmap.robot.log import Log
+from driftmap.robot.unsolved import Unsolved
 
 # No sighting corrects these steps, so they may have a wheel's and a gyro's usual errors beside their noise.
 WHEEL_SCALE, GYRO_RAD_PER_S = 0.01, np.radians(0.1)
@@ -29,15 +32,15 @@ _RECENT = 256  # Measurements that are kept at hand, which is a few seconds' wor
 
 
 class Fix(NamedTuple):
-    """The newest pose by a belief that held the log up to `seq`."""
+    """The newest pose by a belief that held the log up to `seq`, and the radio's news up to `handover`."""
 
     seq: int
+    handover: int
     pose: int
     t: float
     estimate: Estimates  # Empty if that belief could not place it.
     provenance: Provenance
     tags: Estimates
-    evidence: Evidence
 
 
 def _covariances(measurements: Sequence[Noisy], size: int) -> Floats:
@@ -53,7 +56,7 @@ class _Track:
         self.spread, self.reckoned_s = spread, 0.0
         self.pace: Floats | None = None  # The last step's move.
         self.drifts = np.zeros((group.dof, 1 + group.dof - group.dim))  # By the wheel, and by each gyro.
-        self.is_doubted = False
+        self.is_doubted, self.surveyed = False, Surveyed(group)
         self.for_now: Floats = np.zeros(spread.shape)  # A doubt that the next step may end.
 
     def drive(self, steps: Sequence[Odometry], noise_scale: float) -> None:
@@ -89,15 +92,21 @@ class _Track:
         """All is in the pose's own frame."""
         group, slopes, turn = self.group, self.group.generators(points), self.group.rotation(self.mean)
         covariances = turn @ (noise + slopes @ self._errors() @ slopes.mT) @ turn.T
-        gaps_m = places.refuted(self.frame, tags, group.from_local(self.mean, points), covariances)
-        self.doubt(against_places(group, gaps_m, points, there))
+        gaps, both = places.gaps(self.frame, tags, group.from_local(self.mean, points), covariances)
+        if (is_gross := is_refuted(gaps, both)).any():
+            self.doubt(against_places(group, np.linalg.norm(gaps, axis=1) * is_gross, points, there))
 
-    def survey(self, places: Places, surveys: Sequence[Survey], noise_scale: float) -> None:
-        group, points = self.group, np.array([m.value for m in surveys])
-        noise = _covariances(surveys, group.dim) * noise_scale**2
-        gaps_m = places.refuted(MINE_FRAME, [m.landmark for m in surveys], points, noise)
+    def survey(self, places: Places, surveys: Sequence[Single], noise_scale: float) -> None:
+        group, tags, points = self.group, [x.seen for x in surveys], np.array([x.value for x in surveys])
+        spreads = np.linalg.inv(np.array([x.root for x in surveys])) * noise_scale
+        gaps, both = places.gaps(MINE_FRAME, tags, points, spreads @ spreads.mT)
         if self.frame == MINE_FRAME:
+            # One that supersedes takes the place of others, which may be sharper, even if it agrees.
+            replaces, sizes_m = np.array([x.rank > 0 for x in surveys]), np.linalg.norm(spreads, axis=(1, 2))
+            gaps_m = np.linalg.norm(gaps, axis=1) * (is_refuted(gaps, both) | replaces) + sizes_m * replaces
             self.doubt(against_places(group, gaps_m, group.to_local(self.mean, points), 0 * points))
+            mild = gaps.any(axis=1) & (gaps_m == 0)
+            self.surveyed.add(points[mild], gaps[mild], both[mild])
 
     def place(self, places: Places, mean: Floats, spread: Floats) -> None:
         """By a prior. It takes a local frame into the mine's, with the tags that are in it."""
@@ -121,7 +130,7 @@ class _Track:
 
     def estimate(self) -> Estimates:
         axes, dim = self.group.along_frame_axes(self.mean[None]), self.group.dim
-        plain = axes @ (self._errors() + self.for_now) @ axes.mT
+        plain = axes @ (self._errors() + self.for_now + self.surveyed.cover_at(self.mean)) @ axes.mT
         covariance = widened((plain + plain.mT) / 2, pose_turns(plain, dim), 1.0, dim)
         columns = np.array([self.pose]), [self.frame], self.mean[None], covariance
         return Estimates(*columns, times=np.array([self.t]))
@@ -143,17 +152,17 @@ class Reckoner:
         self._fix: Fix | None = None
         self._track: _Track | None = None
         self._seq, self._places = -1, Places(Estimates.empty())
-        self._surveys: list[Survey] = []  # They wait for the first pose.
+        self._surveys: list[Single] = []  # They wait for the first pose.
+        self.unsolved = Unsolved(admitted.robot)
 
     def fix(self, fix: Fix | None) -> None:
-        if fix and (len(fix.estimate.ids) or self.needs_fix):
+        """A step's may come after that of a later query, which was answered while it waited for the disk."""
+        if not fix or (self._fix and fix.handover < self._fix.handover):
+            return
+        if len(fix.estimate.ids) or self.needs_fix:
             self._fix, self._track, self._seq, self.needs_fix = fix, None, fix.seq, False
             self._places, self._surveys = Places(fix.tags), []
-
-    @property
-    def evidence(self) -> Evidence | None:
-        """Of the solve that it goes on from."""
-        return self._fix.evidence if self._fix else None
+            self.unsolved.solved(fix.handover)
 
     def at(self, seq: int) -> Reckoned | None:
         """The newest pose as of that `seq`, which never goes back. None if the log doesn't give one yet."""
@@ -168,10 +177,13 @@ class Reckoner:
             self._follow(GROUPS[dim], read[self._seq - seq :], provenance.noise_scale)
             self._check(read, provenance.noise_scale)
         self._seq, track = seq, self._track
+        if track and (surveys := [*self._surveys, *self.unsolved.take_surveys(track.group)]):
+            track.survey(self._places, surveys, provenance.noise_scale)
+            self._surveys = []
         if (
             fix
             and track
-            and not track.is_doubted
+            and not (track.is_doubted or track.surveyed.refutes)
             and (track.pose, [track.frame]) == (fix.pose, fix.estimate.frames)
         ):
             return Reckoned(fix.estimate, provenance, 0.0)
@@ -192,6 +204,8 @@ class Reckoner:
             elif pose > newest:
                 track, steps = self._origin(group, pose, m.t), []
             newest = max(newest, pose)
+            if isinstance(m, Survey):
+                self._surveys.append(Single.of(group, m))
             if isinstance(m, PosePrior) and pose == newest and track:
                 if steps:
                     track.drive(steps, noise_scale)
@@ -203,16 +217,12 @@ class Reckoner:
 
     def _check(self, read: Sequence[Measurement], noise_scale: float) -> None:
         first, first_new = self._fix.seq + 1 if self._fix else 0, self._seq + 1
-        self._surveys += [m for m in read if isinstance(m, Survey) and m.seq >= first_new]
         if not (track := self._track):
             return
         stretch = Stretch(track.group, read, track.pose)
         if track.spread.any():  # A frame's origin is exact.
             lost, track.for_now = (x * noise_scale**2 for x in stretch.without_odd_steps(first, first_new))
             track.doubt(stretch.misclosure(first_new) + lost)
-        if self._surveys:
-            track.survey(self._places, self._surveys, noise_scale)
-            self._surveys = []
         tags, points, noise, there = stretch.tags(first)
         track.sight(self._places, tags.tolist(), points, noise * noise_scale**2, there)
 

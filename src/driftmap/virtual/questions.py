@@ -47,8 +47,7 @@ def newest_queries(fleet: VirtualFleet, answer: Answer) -> Iterator[Query]:
     whole = {robot for robot, ranges in (included or {}).items() if ranges.max() <= logged.get(robot, -1)}
     with suppress(Refusal):
         body = msgspec.json.encode(fleet.pose(answer.robot))
-        solved = fleet.robot(answer.robot).front.reckoner.evidence
-        yield Query(answer, "pose", body, peers=[*whole & {answer.robot}], solved=solved)
+        yield Query(answer, "pose", body, peers=[*whole & {answer.robot}])
     with suppress(Refusal):
         body = fleet.query(answer.robot, RobotsQuery())
         yield Query(answer, "robots", body, peers=sorted(whole.intersection(status.peers)))

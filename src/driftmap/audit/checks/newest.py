@@ -11,7 +11,7 @@ import numpy as np
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.compare import Finding, framed, note_distances, note_ratios, sigma_ratios
-from driftmap.audit.evidence import absent_solo, included_of, lasts_of, rejected_of, rows_of
+from driftmap.audit.evidence import absent_solo, included_of, lasts_of
 from driftmap.audit.observed import Query
 from driftmap.audit.solving.problem import UNKNOWN
 from driftmap.audit.solving.solution import Solution
@@ -28,33 +28,19 @@ def poses_in(reply: Newest) -> list[PoseJson] | list[LastPoseJson]:
     return [reply] if isinstance(reply, PoseJson) else reply.robots
 
 
-def own_basis(auditor: Auditor, query: Query, snapshot: Snapshot, robot: int) -> Evidence | None:
-    """All that this robot's last pose could go by, if the radio has made that differ from the snapshot's.
-
-    A peer's word rests on its whole path, of which a part may still be on its way. The robot's own pose rests
-    on its last solve, with those verdicts, and on its log since. That can't know what peers have sent since.
-    """
-    now, solved = snapshot.evidence, query.solved
-    if robot == snapshot.robot:
-        if solved is None or np.array_equal(*(x[x[:, 0] != robot] for x in map(rows_of, (now, solved)))):
-            return None
-        before, false = solved, rejected_of(now, robot)
-    else:
-        truth = auditor.truths([robot])
-        before, false = now, np.array([seq for x, seq in (truth.false if truth else ()) if x == robot])
-    last = lasts_of(now)[robot]
+def own_basis(auditor: Auditor, before: Evidence, robot: int) -> Evidence | None:
+    """A peer's word rests on its whole path. This is the evidence with that, if a part is on its way."""
+    truth, last = auditor.truths([robot]), lasts_of(before)[robot]
+    false = np.array([seq for x, seq in (truth.false if truth else ()) if x == robot])
     log = auditor.logs({robot: last})[robot]
     more = absent_solo(before, log, last)
-    if robot != snapshot.robot:
-        more = more[~np.isin(log.kinds[more], [Kind.PRIOR, Kind.SURVEY])]
-        if Kind.ODOMETRY not in log.kinds[more]:
-            return None
+    more = more[~np.isin(log.kinds[more], [Kind.PRIOR, Kind.SURVEY])]
+    if Kind.ODOMETRY not in log.kinds[more]:
+        return None
     rejected = np.insert(more[np.isin(more, false), None], 0, robot, axis=1)
     included = before.included | {robot: merged(np.vstack([included_of(before, robot), ranges_of(more)]))}
-    anonymous = before.anonymous.copy()  # A track that is still in view goes on.
-    anonymous[(anonymous[:, 0] == robot) & (anonymous[:, 2] == lasts_of(before).get(robot)), 2] = last
     rejected = np.unique(np.vstack([before.rejected, rejected]), axis=0)
-    return replace(before, included=included, rejected=rejected, anonymous=anonymous)
+    return replace(before, included=included, rejected=rejected)
 
 
 def note(
@@ -70,12 +56,9 @@ def note(
     for robot, pose in given.items():
         _note_pose(trial := Finding(robot), pose, batch := solution, robot in bound)
         is_open = robot not in bound and (trial.faults or trial.smallest_ratio < 1)
-        if is_open and (basis := own_basis(auditor, query, snapshot, robot)):
+        if is_open and robot != snapshot.robot and (basis := own_basis(auditor, snapshot.evidence, robot)):
             batch = auditor.solution(replace(snapshot, evidence=basis)) or solution
         _note_pose(finding, pose, batch, robot in bound)
-        # Its own pose may rest on the last solve, but is never tighter than the batch over all that it holds.
-        if robot == snapshot.robot and trial.smallest_ratio < finding.smallest_ratio:
-            finding.smallest_ratio, finding.smallest_at = trial.smallest_ratio, trial.smallest_at
 
 
 def _note_pose(finding: Finding, pose: PoseJson | LastPoseJson, solution: Solution, is_bound: bool) -> None:

@@ -23,7 +23,6 @@ def test_a_drive_at_86_degrees_is_at_the_batch_over_its_rolls_and_pitches(monkey
     assert finding.near, finding.distance
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is 3 m off, with 0.14 of the batch's sigma")
 def test_the_newest_pose_is_no_tighter_than_the_batch_once_a_peers_surveys_refute_its_prior():
     table = Table({0: renumbered([prior_at(0, 2, 3.0), *drive(2, 100, reach_m=20)]), 1: []}).rest()
     table.give(1, [replace(survey, sigma=[0.2, 0.2]) for survey in surveys_at(0, 2)])

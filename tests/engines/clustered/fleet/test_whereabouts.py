@@ -18,7 +18,7 @@ from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Odometry, PosePrior, Sighting, Start, Survey
 from driftmap.outliers.map_graph import MapGraph
 from driftmap.robot.errors import Refusal
-from driftmap.robot.queries import PosesQuery, RobotsQuery
+from driftmap.robot.queries import FixQuery, PosesQuery, RobotsQuery
 from driftmap.virtual import VirtualFleet
 from driftmap.virtual.questions import ask, newest_queries, wide_newest_poses
 from driftmap.virtual.trial import Trial
@@ -99,22 +99,53 @@ def test_it_finds_an_unsettled_robots_own_pose_far_outside_its_error_bars():
     assert "far outside" in finding.faults[0]
 
 
-def test_a_pose_from_before_a_peers_news_is_held_to_the_batch_over_what_it_rests_on(monkeypatch):
-    table = Table({0: renumbered([prior_at(0, 2, 3.0), *drive(2, 100, reach_m=20)]), 1: []}).rest()
+def overturned(own, news, dim, monkeypatch):
+    """A peer's news refutes a measurement of robot 0's, whose pose still goes on from the solve before."""
+    table = Table({0: renumbered([*own, *drive(dim, 100, reach_m=70)]), 1: []}).rest()
+    assert not table.pose(0).unsolved_news
     monkeypatch.setattr(table.robot(0).front.reckoner, "fix", lambda _: None)
-    table.give(1, surveys_at(0, 2))
-    while not len(table.engine(0).evidence().rejected):
+    table.give(1, news)
+    for _ in range(600):
         table.run_for(0.05)
+        if 0 in table.engine(0).evidence().rejected[:, 0]:
+            return table
+    pytest.fail("nothing was overturned")
+
+
+def loosened(surveys, sigma_m, **more):
+    return [replace(m, sigma=[sigma_m] * len(m.value), **more) for m in surveys]
+
+
+PEERS_SURVEYS = {
+    "sharp": lambda dim: ([prior_at(0, dim, 3.0)], surveys_at(0, dim)),
+    "loose": lambda dim: ([prior_at(0, dim, 3.0)], loosened(surveys_at(0, dim), 0.2)),
+    "only together": lambda dim: ([prior_at(0, dim, 4.7)], loosened(surveys_at(0, dim, count=10), 1.0)),
+    "superseding": lambda dim: (surveys_at(0, dim), loosened(surveys_at(0, dim), 0.2, supersedes=True)),
+}
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("case", PEERS_SURVEYS)
+def test_the_newest_pose_covers_a_peers_surveys_before_any_solve(case, dim, monkeypatch):
+    table = overturned(*PEERS_SURVEYS[case](dim), dim, monkeypatch)
     query, _ = newest_queries(table, ask(table, 0))
+    [finding] = examine_queries(Auditor(table.logs.get), [query])
+    assert (finding.covariances, finding.faults) == (1, []) and finding.smallest_ratio >= 1
 
-    def faults_with(**changes):
-        return examine_queries(Auditor(table.logs.get), [Query(**vars(query) | changes)])[0].faults
 
-    body = json.loads(query.body)
-    assert body["peer_age_s"] is None
-    assert not faults_with() and faults_with(solved=None)
-    body["mean"][0] += 0.5
-    assert faults_with(body=json.dumps(body).encode())
+def test_it_says_that_news_is_unsolved_until_a_query_has_solved_for_it(monkeypatch):
+    news = sorted(
+        [*drive(2, 100, reach_m=20, seed=2), *(prior_at(t, 2) for t in (1, 2, 3))], key=lambda m: m.t
+    )
+    table = overturned([prior_at(0, 2, 3.0)], news, 2, monkeypatch)
+    assert table.pose(0).unsolved_news
+    monkeypatch.undo()
+    front, back = table.robot(0).front, table.robot(0).back
+    earlier, later = (back.answer(FixQuery(), front.take_events()).fix for _ in range(2))
+    front.reckoner.fix(later)
+    front.reckoner.fix(earlier._replace(pose=-1))
+    assert not (pose := table.pose(0)).unsolved_news
+    assert (pose.id, pose.mean[1]) == (later.pose, pytest.approx(0, abs=0.1))
 
 
 def test_the_search_finds_a_settled_robots_newest_pose_too_wide(monkeypatch):
@@ -222,8 +253,8 @@ def test_the_newest_pose_covers_a_false_prior_before_the_next_solve():
     assert abs(pose.mean[1]) < 4 * pose.covariance[1][1] ** 0.5
 
 
-def surveys_at(t, dim, shift_m=0.0):
-    places = [(tag_at(dim, tag) + shift_m).tolist() for tag in range(3)]
+def surveys_at(t, dim, shift_m=0.0, count=3):
+    places = [(tag_at(dim, tag) + shift_m).tolist() for tag in range(count)]
     return [Survey(seq=0, t=t, landmark=tag, value=x, sigma=[0.005] * dim) for tag, x in enumerate(places)]
 
 
