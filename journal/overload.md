@@ -41,3 +41,17 @@ With 24 robots on 2 cores flooding records, their engines always busy, two runs 
 
 So the long interval is used only in a crowd, and only once the measurements have paused, when there is nothing to
 acknowledge. A hop may wait 20 ms longer while that robot's engine is running Python.
+
+## 400 robots on 14 cores
+
+Other work left a 150 s shift of `underfold` (seed 84517, at 093c487) about 34 ms a robot-second, where it wants 45. The feed ran 5 to 20 s behind,
+which robots take for pauses. **No robot had settled 60 s after the end.** One robot's disk then held 1,837 raw records and 584 sums. With cores to
+spare the same seed has 920 raw records at that time, and 381 sums after 15 minutes.
+
+Stacks of eight robots, for 40 s from second 55, put 17% of their time in `Relics._drop_spent`. In a virtual fleet of 60 it is under 1.5%. Late terms are
+flooded and then withdrawn, so every robot has relics of many owners. Each owner's review was meant to cost nothing for the others, but it
+listed all robots' ranges with one NumPy call each (6.1%), and sorted all sums again (about 3%). The list is now one call, and the order is kept until a sum changes.
+A review of three owners from that disk, which does not reach the list, went from 7.9 to 6.8 ms. The starved run was not repeated, and a tenth less CPU would not have saved it.
+
+My guesses for why the main job had grown dearer, `with_ties` and the covariances that an unasked solve takes, were both wrong. They are under 1% and
+3.7% of a solve with its snapshot, which takes 224 ms on a disk of minute 15.

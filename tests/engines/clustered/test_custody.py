@@ -273,3 +273,15 @@ def test_the_log_says_once_why_a_sum_is_dropped(caplog):
     holdings.add([sum_of(0xA, [share_by(0, 0, 9)]), sum_of(0xB, [share_by(0, 0, 99), share_by(2, 0, 99)])])
     holdings.annul((0xC, 0))
     assert caplog.messages == ["10 measurements of sum a are dropped: another sum has some of the same"]
+
+
+def test_the_sums_are_put_in_order_once_for_each_change(monkeypatch):
+    """A fleet that is short of cores has relics of many owners, and asks for each of them in one step."""
+    holdings, orderings, in_order = Holdings(0), [], Holdings._in_order
+    monkeypatch.setattr(Holdings, "_in_order", lambda *given: orderings.append(1) or in_order(*given))
+    for name in 1, 2:
+        holdings.add([news_of(name, ((100 * name, 100 * name + 9), ()))])
+        for _ in range(5):
+            rows = holdings.coverage(holdings.believed()).rows()
+        assert len(orderings) == name
+    assert rows.tolist() == [[0, 100, 109], [0, 200, 209]]

@@ -72,7 +72,10 @@ class Coverage:
         return np.array(self._bounds.get(robot, ()), dtype=np.int64).reshape(-1, 2) - _STOP
 
     def rows(self) -> Ints:
-        return united([np.insert(self.ranges(robot), 0, robot, axis=1) for robot in self._bounds])
+        robots = sorted(self._bounds)
+        each = [self._bounds[robot] for robot in robots]
+        owners = np.repeat(np.array(robots, np.int64), [len(own) // 2 for own in each])
+        return np.column_stack([owners, np.frombuffer(b"".join(each), np.int64).reshape(-1, 2) - _STOP])
 
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))
