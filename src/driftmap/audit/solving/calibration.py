@@ -25,6 +25,7 @@ _SCALE, _TURN, _LAG = 0.02, 0.4, 1.0
 _TILT = 0.02  # And of the angle at which an inclinometer is mounted.
 _SPREADS = 0.1, 0.35, 1.0  # Over those.
 _PRICE = 6.0  # In χ², of anything but a sound sensor.
+_RARER = 2.0  # Besides, for a camera's scale. A lone robot's log fits that just as well as its wheels'.
 _RULED_OUT = 12.0  # In χ², of the noise that the steps' jitter suggests.
 _SAMPLES, _NOISES = 16, 64  # Of θ, and of noise that is not stated.
 _VARIANCES = 2.0 ** np.arange(12)  # Of the steps, over the stated.
@@ -100,6 +101,7 @@ def _estimated(information: Floats, scores: Floats, robots: int) -> tuple[Floats
         lower = np.linalg.cholesky(np.eye(on.sum()) + information[np.ix_(on, on)] * np.outer(sigmas, sigmas))
         mean = sigmas * cho_solve((lower, True), sigmas * scores[on])
         cost = 2 * np.log(lower.diagonal()).sum() - mean @ scores[on] + _PRICE * np.count_nonzero(spreads)
+        cost += _RARER * np.count_nonzero(spreads[1::count])
         normal = np.random.default_rng(0).standard_normal((len(mean), _SAMPLES)) / _SAMPLES**0.5
         errors = np.column_stack([mean, sigmas[:, None] * solve_triangular(lower.T, normal)])
         return float(cost), spreads, lift[:, on] @ errors

@@ -38,6 +38,5 @@ def test_so_do_they_on_a_straight_drive(untagged_s, wheels, seed):
     assert 1 < (misses.mT @ np.linalg.solve(poses.covariances[:, :2, :2], misses)).max() < 4**2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit blames the camera for the wheels")
 def test_the_audit_allows_the_width_that_this_takes():
     assert all(converged(after_a_tunnel(80, 0.98, seed)).held for seed in range(5))
