@@ -65,9 +65,10 @@ class Covered(Marginals):
 
 
 class Correction(NamedTuple):
-    """What to take out of the claims, besides any bias that a factor states."""
+    """What to take out of the claims."""
 
     offsets: Floats  # By coordinate of the factors.
+    pulls: Floats  # The same: the η that they state in place of offsets.
     stretch: float  # Of the tables' lengths.
     bias: Floats  # By row of the tables.
 
@@ -91,7 +92,7 @@ class Miscalibration:
         self._jacobian = lineariser.sparse(solution.jacobian, np.arange(size))
         flaws, errors, is_common = _admitted(problem, held := self._diagonal[problem.first_row :])
         self._margin = _UNSURE if is_common else 1.0
-        stated = _stated(problem, solution.point.d, errors)
+        stated = _stated(problem, solution.point.d, errors, is_common)
         row_bias, row_excess, _ = (np.bincount(lineariser.row_of + 1, x, len(held) + 1)[1:] for x in flaws.T)
         self._excess = np.append(
             np.zeros(problem.first_row), row_excess.clip(0) / np.where(held > 0, held, np.inf)
@@ -118,7 +119,9 @@ class Miscalibration:
         information[0, 0] += lengths @ of_tables
         scores[0] -= lengths @ force
         means, root = _posterior(information / noise, scores / noise, kinds, bool(bias.any()))
-        self.correction = Correction(stated.known + offsets @ means, means[0] * _STRETCH, flaws[:, 0])
+        self.correction = Correction(
+            stated.known + offsets @ means, stated.bias, means[0] * _STRETCH, flaws[:, 0]
+        )
         self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
         self.is_unvouched = bool(
             (np.abs(means) > _leeway(problem, robots)).any()
@@ -142,8 +145,8 @@ class Miscalibration:
 
     def stretched(self, share: float) -> Correction:
         """The correction, if every path and sighting were that much too long besides."""
-        offsets, stretch, bias = self.correction
-        return Correction(offsets + share * self._stretch, stretch + share, bias)
+        offsets, pulls, stretch, bias = self.correction
+        return Correction(offsets + share * self._stretch, pulls, stretch + share, bias)
 
     @cached_property
     def samples(self) -> Floats:
@@ -262,7 +265,8 @@ def common_correction(problem: Problem) -> Correction | None:
     flaws, errors, is_common = _admitted(problem, tables.diagonal(problem.tables.upper))
     if not is_common:
         return None
-    return Correction(_stated(problem, np.zeros(problem.first_row), errors).known, 0.0, flaws[:, 0])
+    stated = _stated(problem, np.zeros(problem.first_row), errors, is_common)
+    return Correction(stated.known, stated.bias, 0.0, flaws[:, 0])
 
 
 def _admitted(problem: Problem, held: Floats) -> tuple[Floats, dict[int, Floats], bool]:
@@ -307,7 +311,7 @@ def _noisy(problem: Problem) -> dict[int, float]:
     return found
 
 
-def _stated(problem: Problem, d: Floats, errors: dict[int, Floats]) -> _Stated:
+def _stated(problem: Problem, d: Floats, errors: dict[int, Floats], is_common: bool) -> _Stated:
     """Lengths are as believed. Stated ones share their noise with the residuals, which looks like a scale."""
     group, dim, starts = problem.group, problem.group.dim, problem.numbers.coordinate_start
     likely, claim_of = likely_errors(group), owners(starts)
@@ -339,8 +343,8 @@ def _stated(problem: Problem, d: Floats, errors: dict[int, Floats]) -> _Stated:
     bias = np.zeros(len(robot))
     given: dict[int, Floats] = {}
     for n, claim in enumerate(problem.claims):
-        if claim.calibration and (factor := claim.factor):
-            if factor.offsets is not None:
+        if (claim.calibration or is_common) and (factor := claim.factor):
+            if claim.calibration and factor.offsets is not None:
                 given[n] = factor.offsets
             if factor.bias is not None:
                 bias[starts[n] : starts[n + 1]] = factor.bias

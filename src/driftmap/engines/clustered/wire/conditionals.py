@@ -54,7 +54,8 @@ class Conditional:
     is_joint: bool = False  # Raw path goes on from its pin.
     up: Floats | None = None
     bias: Floats | None = None  # The part of the target that is due to its owner's calibration.
-    variance: float = 1.0  # As in a `Calibration`.
+    is_sound: bool = True  # These two are as in a `Calibration`.
+    variance: float = 1.0
     beyond: Beyond = field(default_factory=Beyond)
 
 
@@ -68,7 +69,8 @@ def draft(group: Group, conditional: Conditional) -> Draft:
     offset = np.append(group.difference(before, c.before_value), exact - points)
     target = c.target + np.ldexp(root.astype(np.float64), exponents[:, None]) @ offset
     ending = [c.outdated_by[0] - c.needs[-1], c.outdated_by[1] == ONWARDS] if c.outdated_by else []
-    flaws = [] if c.bias is None else [*rounding.counted(c.bias, _BIAS_STEP), round(c.variance)]
+    variance = 0 if c.is_sound else round(c.variance)
+    flaws = [] if c.bias is None else [*rounding.counted(c.bias, _BIAS_STEP), variance]
     ending += [2 * c.beyond.fading] * bool(c.beyond.fading)
     body = bits.pack(
         [0 if c.before is None else c.pose - c.before, c.pose - basis.first, basis.last - c.pose, *ending],
@@ -140,7 +142,8 @@ def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Stateme
     for at in reversed(range(0, len(columns), _COLUMNS)):
         factor, needs = _read(group, owner, pose, columns[at:])
         back, ahead = columns[at][1:3].tolist()
-        noise = None if factor.bias is None else Calibration(np.empty(0), 1.0, columns[at + _COLUMNS - 1][-1])
+        variance = 0 if factor.bias is None else columns[at + _COLUMNS - 1][-1]
+        noise = Calibration(np.empty(0), 1.0, variance) if variance else None
         claim = Claim(name, Kind.CONDITIONAL, factor, calibration=noise)
         needed = np.column_stack([0 * needs + owner, needs])
         window, rest = (pose - back, pose + ahead), _beyond(columns[at:])
