@@ -76,8 +76,8 @@ def seen_late(log):
             held = []
 
 
-def sigmas_off_with_a_late_camera(settings):
-    source = open_source("demo", robots=3, seed=3, overrides={"mine.length_m": 150} | settings)
+def sigmas_off_with_a_late_camera(settings, seed=3):
+    source = open_source("demo", robots=3, seed=seed, overrides={"mine.length_m": 150} | settings)
     logs = {r: renumbered(list((list if r else seen_late)(source.measurements(r)))) for r in source.robots}
     table = Table(logs).rest()
     return Auditor(table.source.measurements, source.truth()).examine(table.snapshot(0)).mahalanobis ** 0.5

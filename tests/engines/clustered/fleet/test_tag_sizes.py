@@ -96,10 +96,10 @@ def test_means_are_the_batchs_where_a_wrong_tag_size_strains_closures():
     assert all(each.near for each in Table(logs | {1: too_far(logs[1], 1.02)}).rest().findings())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own fits fail, and no peer names it")
-def test_a_size_that_is_an_eighth_off_is_covered_once_the_robots_meet():
+@pytest.mark.parametrize("factor", [0.88, 1.13])
+def test_a_size_that_is_an_eighth_off_is_covered_once_the_robots_meet(factor):
     links = [LinkEvent(t=60.0, a=a, b=b, up=True) for a, b in ((0, 1), (0, 2), (1, 2))]
-    table = Table(logs_with(too_far, 0.88, own_poses=700), links)
+    table = Table(logs_with(too_far, factor, own_poses=700), links)
     table.run_for(61.0)
     assert all(each.near for each in table.rest().findings()) and worst_sigmas(table) < 6
 

@@ -20,7 +20,7 @@ from driftmap.engines.clustered.chain.sensitivity import Sensitivity
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path.issued import NONE
 from driftmap.engines.clustered.path.screening.outages import outage, released
-from driftmap.gaussian.calibration import likely_errors
+from driftmap.gaussian.calibration import LAG, WHEELS, likely_errors
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -35,7 +35,7 @@ _LEAST_LEAP_M = 0.25
 _RELEASED = 1e-3  # The root of the information that a released step keeps.
 _LEAST_PART = 20  # The longest track over the shortest part of one that can have moved.
 STEADY_ROWS = 12  # A twin has more than one in so many of its id's sightings. Misreadings are rarer.
-_STRETCH = 0.05  # A large error in a wheel's radius.
+_MOST_STRETCH = 0.3  # Of steps against sightings. Beyond it the wheels spin or stand.
 OTHER_SPOT_M = 1.0  # Far more than odometry drifts while a tag is in view.
 
 
@@ -123,14 +123,18 @@ def in_one_place(chain: Chain, place: int) -> Chain:
     most = scale * gate(chain.group.dim * len(np.unique(tracks[out])), _AMBIGUITY)
     if is_quiet(fit) or abs(misfit - parted) < most:
         return chain
-    return chain if abs(misfit - _by_bias(fit) - parted + _by_bias(apart)) < most else chain.keeping(~out)
+    gain = misfit - _errors(fit)[1] - parted + _errors(apart)[1]
+    return chain if abs(gain) < most else chain.keeping(~out)
 
 
-def _by_bias(fit: Fit) -> float:
-    """The χ² that likely errors of calibration explain."""
+def _errors(fit: Fit) -> tuple[Floats, float, bool]:
+    """The likeliest errors of calibration, the χ² that they explain, and whether a likely lag is clear."""
     moments = Sensitivity(fit).giving(fit.eliminated(pinned=True)).moments
-    information = moments[:-1, :-1] + np.diag(likely_errors(fit.chain.group) ** -2)
-    return float(moments[-1, :-1] @ np.linalg.solve(information, moments[-1, :-1]))
+    likely, most = likely_errors(fit.chain.group), gate(1, _AMBIGUITY)
+    covariance = np.linalg.inv(moments[:-1, :-1] + np.diag(likely**-2))
+    errors = -covariance @ moments[-1, :-1]
+    is_late = most * covariance[LAG, LAG] < errors[LAG] ** 2 < most * likely[LAG] ** 2
+    return errors, float(-moments[-1, :-1] @ errors), bool(is_late)
 
 
 def _jumping(chain: Chain) -> Iterator[tuple[Ints, Floats, Ints]]:
@@ -179,7 +183,7 @@ def most_by_tags(fit: Fit) -> float:
 def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
     """Only the measurements that are open can be blamed."""
     chain, open_sightings = _cartesian(chain), open_sightings & ~chain.sightings.trusted
-    false, is_rescaled = NONE, False
+    false, is_calibrated = NONE, False
     while True:
         fit, misfit, _ = _fitted(chain)
         if is_quiet(fit):
@@ -195,8 +199,8 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
             tag, moved, tag_scale = min((tag, moved, tag_scale), _by_gap(chain, steps), key=itemgetter(0))
         least = min(rest, step, tag)
         stretch, places = _by_stretch(chain, open_steps, misfit, least) if least < rest else (np.inf, NONE)
-        if not is_rescaled and (rescaled := _rescaled(chain, misfit, min(least, stretch))):
-            chain, is_rescaled = rescaled, True
+        if not is_calibrated and (calibrated := _calibrated(fit, min(least, stretch))):
+            chain, is_calibrated = calibrated, True
             continue
         if len(places):
             return Findings(false, places, is_sure=True)
@@ -244,20 +248,22 @@ def _by_stretch(chain: Chain, open_steps: Bools, misfit: float, least: float) ->
     return (np.inf, NONE) if is_sound_within or is_tag else (found.misfit, found.places)
 
 
-def _rescaled(chain: Chain, misfit: float, least: float) -> Chain | None:
-    """With a wrong wheel radius taken out, if that leaves less χ² than the least that any one fault does."""
+def _calibrated(fit: Fit, least: float) -> Chain | None:
+    """With its sensors' errors taken out, if that leaves less χ² than the least that any one fault does.
 
-    def stretched(share: float) -> Chain:
-        values = chain.steps.values.copy()
-        values[:, : chain.group.dim] *= 1 + share
-        return replace(chain, steps=replace(chain.steps, values=values))
-
-    shorter, longer = (_fitted(stretched(share))[1] for share in (-_STRETCH, _STRETCH))
-    if not 0 < (curve := shorter + longer - 2 * misfit) < np.inf:
+    A late camera wins a tie. A step is hardly false just where the motion changes, and by just that change.
+    """
+    errors, _, is_late = _errors(fit)
+    if not abs(errors[WHEELS]) < _MOST_STRETCH:
         return None
-    is_best = misfit - (shorter - longer) ** 2 / (8 * curve) < least - _margin(chain)
-    share = (shorter - longer) / (2 * curve)
-    return stretched(share * _STRETCH) if is_best and abs(share) < 2 else None
+    chain = Sensitivity(fit).corrected(errors)
+    return chain if _fitted(chain)[1] < least + _margin(chain) * (2 if is_late else -1) else None
+
+
+def without_lag(fit: Fit) -> Fit:
+    """With its sensors' errors taken out, if it shows a late camera."""
+    errors, _, is_late = _errors(fit)
+    return replace(fit, chain=Sensitivity(fit).corrected(errors)).settled(pinned=True).fit if is_late else fit
 
 
 def _restless(chain: Chain, least: float) -> Ints:
