@@ -54,8 +54,7 @@ def test_so_it_is_where_a_false_survey_beats_a_short_run_or_a_track(dim, seed):
     assert_protected(GROUPS[dim], seed, ["survey"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="true closures lose to it with no conflict")
-@pytest.mark.parametrize(("dim", "seed"), [(2, 7024), (3, 7114)])
+@pytest.mark.parametrize(("dim", "seed"), [(2, 7024), (3, 7114), (3, 7179)])
 def test_error_bars_cover_a_false_survey_that_beats_a_short_run(dim, seed):
     claims, _, tags = worlds.world(GROUPS[dim], seed, ["survey"])
     assert worlds.worst_sigmas(belief_of(GROUPS[dim], claims), tags) < 6

@@ -56,17 +56,22 @@ def prices(state: State, among: Ints) -> Floats:
     return price
 
 
-def benefit(state: State, among: Ints, are_tested: Bools | bool) -> float:
-    """What those candidates are worth in a tie with an anchor, beyond their prices, if they fit without it.
+def benefit(state: State, against: Ints, among: Ints, are_tested: Bools | bool) -> float:
+    """What those candidates are worth in a tie `against` an anchor, beyond their prices, if they fit without.
 
     Tags are cheap since they often move or are misread. But a wrong id lies at another tag's spot, or far
     from its own, and a moved tag's track seldom passes a test. Anything else is as rare as a false anchor.
+    So is a false run of closures that passes once a survey has gone, since that frees only part of a pose.
     """
+    if not len(anchors := against[state.candidates.near[against] == 0]):
+        return 0.0
+    run = among[state.candidates.closure[among] & are_tested & ~state.candidates.rigid[anchors].any()]
+    of_run = max(ANCHOR - prices(state, run).sum(), 0.0) if len(run) else 0.0
     tags = among[state.candidates.sighting[among] | (state.candidates.end[among] < 0) & are_tested]
     gaps = np.subtract(*state.backbone.matched_points(state.solution.values, tags))
     tags = tags[np.linalg.norm(gaps, axis=1) < IN_VIEW_M]
     tags = tags[~may_be_misread(state.backbone, tags, state.solution.values, state.frames)]
-    return float(prices(state, tags).sum() * (ANCHOR / TAG - 1))
+    return float(prices(state, tags).sum() * (ANCHOR / TAG - 1) + of_run)
 
 
 def by_chance(state: State, among: Ints) -> float:

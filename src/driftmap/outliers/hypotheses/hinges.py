@@ -35,7 +35,7 @@ def with_ties(problem: Problem, select: Callable[[Problem], Verdicts]) -> Verdic
         anchor = solution.problem.claims[at]
         other = select(Problem(problem.group, [x for x in problem.claims if x.name != anchor.name]))
         still = _rejected(problem, other)
-        came = sorted(losers.keys() - still, key=lambda claim: claim.name)
+        came = sorted((x for x in losers.keys() - still if _ties(x, anchor)), key=lambda claim: claim.name)
         if came and len(still - out) < len(came) and other[0].disputed <= selection.disputed:
             points = [hinges.points[losers[x]] for x in came] + [_stated(x) for x in (anchor, *came)]
             swing = swinging(solution, at, float(np.linalg.norm(np.ptp(np.vstack(points), axis=0))))
@@ -48,6 +48,11 @@ def with_ties(problem: Problem, select: Callable[[Problem], Verdicts]) -> Verdic
 def _rejected(problem: Problem, verdicts: Verdicts) -> set[Claim]:
     selection, refuted = verdicts
     return {x for x in problem.claims if selection.inliers.standing.get(x) == REJECTED} | refuted
+
+
+def _ties(claim: Claim, anchor: Claim) -> bool:
+    """Closures count as much as a survey, but less than a prior."""
+    return claim.odometry or any(x.factor and x.factor.landmarks for x in (claim, anchor))
 
 
 def _stated(claim: Claim) -> Floats:
@@ -68,9 +73,9 @@ class _Hinges:
         self._pairs = pairs[:, (frames[0] != frames[1]) & (frames != NOWHERE).all(axis=0)]
 
     def around(self, claim: Claim) -> Ints:
-        """The mine's nodes that it names or hangs from, if it counts as much as an anchor."""
+        """The mine's nodes that it names or hangs from, if it may count as much as an anchor."""
         x, keys, frames = claim.factor, self._keys, self._frames[self._pairs]
-        if not x or claim.kind is not Kind.DOUBTFUL or not (x.landmarks or claim.odometry):
+        if not x or claim.kind is not Kind.DOUBTFUL or (x.anchor == MINE and not x.landmarks):
             return self._pairs[0, :0]
         nodes = keys.find([x.anchor, *x.poses, *x.landmarks])
         if nodes.min() < 0:
