@@ -192,6 +192,19 @@ def test_absorbed_sums_go_at_any_remove_and_come_back_only_when_newer():
     assert agree(network) and network.sums[0] == {3: (1, b"abc"), 1: (2, b"ax")}
 
 
+@pytest.mark.parametrize(("absorbed", "newest"), [(1, 2), (2, 3), (1, 3), (5, 6), (40, 42)])
+def test_a_sum_that_grew_beyond_its_copy_comes_back_however_it_is_cut(absorbed, newest):
+    network, loner = Network(3), MemoryArchive()
+    network.chain(range(3))
+    network.append(0, 2, b"a" * absorbed, absorbs=((1, absorbed),))
+    network.run(5)
+    for version in range(newest):
+        loner.sums.add(Difference(1, version, version + 1, b"a"))
+    network.start(2, loner)
+    network.run(5)
+    assert agree(network) and network.sums[0][1] == (newest, b"a" * newest)
+
+
 def test_a_sum_stays_small_and_shares_boundaries_with_any_older_copy():
     chance, sums, older = random.Random(1), Sums(), []
     for version in range(1, 28_801):

@@ -183,12 +183,12 @@ class Ledger:
     def ask_for(self, sum_: int, serial: int, is_near: bool) -> SumAsk:
         self.asked.add(sum_)
         self.sums.thin(sum_, self._compose, self._served.get(sum_, 0))  # A disk gives them back as they came.
-        held = rungs.write(self.sums.rungs(sum_))
+        ask = SumAsk(sum_, serial, rungs.write(self.sums.rungs(sum_)), is_near)
+        ask.absorbed = 0 if ask.rungs else self.versions.get(sum_, 0)
         usable = (t for t in self.transfers.get(sum_, ()) if self.sums.has_boundary(sum_, t.start))
         if begun := max(usable, key=lambda transfer: len(transfer.data), default=None):
-            resume = begun.start, begun.stop, begun.check, len(begun.data)
-            return SumAsk(sum_, serial, held, is_near, resume)
-        return SumAsk(sum_, serial, held, is_near)
+            ask.resume = begun.start, begun.stop, begun.check, len(begun.data)
+        return ask
 
     def end_ask(self, sum_: int) -> None:
         self.asked.discard(sum_)
@@ -199,7 +199,7 @@ class Ledger:
         """What to send, and from which byte. Beyond a bridge all get the same, so it goes in one piece."""
         sum_, held, coming = ask.sum, self.sums.held(ask.sum), self.coming(ask.sum)
         theirs = [*rungs.read(ask.rungs), 0]
-        version = theirs[0]
+        version = max(theirs[0], ask.absorbed)
         if ask.resume:
             start, stop, check, offset = ask.resume
             is_held = start < stop and self._has_boundaries(sum_, (start, stop))
