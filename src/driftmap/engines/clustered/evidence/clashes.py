@@ -11,7 +11,6 @@ from driftmap.engines.clustered.evidence.raw import Item
 from driftmap.engines.clustered.sums.discord import clash
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.shape import Shape
-from driftmap.gaussian.factor import Kind
 
 
 class Clashes:
@@ -37,6 +36,12 @@ def is_joint(term: Item) -> bool:
 
 
 def merged_in(choice: Choice, terms: Set[Item]) -> set[Item]:
-    """Those for whose sake the choice adds tables up."""
-    parts = (part for part in choice.parts if any(claim.kind is Kind.SUM for claim in part.claims))
-    return {part.source for part in parts if isinstance(part.source, Item)}.intersection(terms)
+    """Those that the choice adds to a sum with which they clash."""
+    sums = [(x.source, set(x.claims)) for x in choice.parts if isinstance(x.source, tuple)] if terms else []
+    return {
+        term
+        for term, _, claims, _ in choice.parts
+        if isinstance(term, Item) and term.shape and term in terms
+        for (name, side), theirs in sums
+        if not theirs.isdisjoint(claims) and clash(term.shape, choice.holdings.sums[name].shape(side))
+    }

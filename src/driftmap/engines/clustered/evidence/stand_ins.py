@@ -2,7 +2,8 @@
 
 One life summed a path, and another shared it raw and named pins on it. Only the owner restates those pins,
 and it may be dead. But the skipped records are the same measurements, so they say what a pin is given the
-landmarks, wherever they reach as far as the summed path has a hold on it.
+landmarks, wherever they reach as far as the summed path has a hold on it. Where that life summed path
+beside them, its conditionals say the same of that path, so they carry the chain on.
 """
 
 from collections import defaultdict
@@ -11,10 +12,10 @@ from dataclasses import replace
 from functools import lru_cache
 
 import numpy as np
-from scipy.linalg import block_diag
+from scipy.linalg import block_diag, null_space
 
 from driftmap.engines.clustered.contract import Cover, Statement, Subject
-from driftmap.engines.clustered.evidence.raw import Item, item_of, poses_in
+from driftmap.engines.clustered.evidence.raw import Item, conditional_in, item_of, poses_in
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.gaussian.factor import Claim, Factor, Key, Kind, PoseKey
 from driftmap.geometry import GROUPS, Group
@@ -24,15 +25,15 @@ from driftmap.outliers.map_graph import MapGraph
 
 _CONTEXT = 2000  # Measurements on each side of a pin, which is several times what a hold takes to fade.
 _UNSWAYED = 0.05  # A correlation, and so at most that share of the pin's sigma given the landmarks.
-_LOOSE_M = 1.0
+_SHAPE_M, _SHAPE_RAD, _FREE = 0.3, 0.01, 10.0  # Sigmas, in `_rigid`.
 
 Links = dict[PoseKey, tuple[PoseKey, Item]]  # From a pose to the next one way, and the path between.
 
 
 class _Skipped:
-    """The raw path that is summed too."""
+    """The raw path that is summed too, and the conditionals that end where it begins, or the reverse."""
 
-    def __init__(self, items: Iterable[Item], summed: Coverage) -> None:
+    def __init__(self, items: list[Item], summed: Coverage, hung: Mapping[PoseKey, Item]) -> None:
         self.back: Links = {}
         self.ahead: Links = {}
         self.seen = defaultdict[PoseKey, list[Item]](list)
@@ -49,12 +50,44 @@ class _Skipped:
                 self.lasts.add(factor.anchor)
             elif is_summed and factor.landmarks and not factor.poses:
                 self.seen[factor.anchor].append(item)
+        # The conditionals that are given no pin. One that looks only ahead says all that the path there does.
+        ends = self.back.keys() - self.ahead.keys()
+        self.closing = {pin: x for pin in ends if (x := hung.get(pin)) and x.window and x.window[0] == pin[1]}
+        for pin, (given, item) in (leading := self._leading_in(items, summed, hung.keys())).items():
+            if given is None:
+                self.closing[pin] = item
+                continue
+            self.back[pin] = given, item
+            if given in leading and _last(leading[given][1]) == _last(item):
+                self.ahead[given] = pin, item
+
+    def _leading_in(
+        self, items: list[Item], summed: Coverage, pins: Set[PoseKey]
+    ) -> dict[PoseKey, tuple[PoseKey | None, Item]]:
+        """By pin: the conditional whose path ends where the raw path starts, and the pin that it is given."""
+        starts, found = self.ahead.keys() - self.back.keys(), dict[PoseKey, tuple[PoseKey | None, Item]]()
+        stated = ((f, x) for x in items if (f := conditional_in(x)) and _last(x) in starts)
+        for factor, item in sorted(stated, key=lambda x: (x[0].anchor, x[0].poses, x[1].window, x[1].needs)):
+            pin, given = factor.anchor, next(iter(factor.poses), None)
+            is_led_to = given in found and _last(found[given][1]) == _last(item)
+            doubles_behind = pin in self.back and item.window != (pin[1], _last(item)[1])
+            doubles_ahead = pin in self.ahead and pin != _last(item)
+            is_placed = summed.has_all(item.needs) and (given is None or given in pins or is_led_to)
+            if is_placed and not (doubles_behind or doubles_ahead):
+                found[pin] = given, item
+        return found
 
     def around(self, pin: PoseKey, pins: Set[PoseKey]) -> tuple[PoseKey, PoseKey, list[Item]]:
         """The ends and the records of its context, which goes back to one of the pins at most."""
         (start, before), (end, after) = _walk(self.back, pin, pins), _walk(self.ahead, pin, frozenset())
         poses = sorted({pose for item in (*before, *after) for pose in poses_in(item.claims[0])})
-        return start, end, [*before, *after, *(item for pose in poses for item in self.seen[pose])]
+        closing = [self.closing[pose] for pose in poses if pose in self.closing]
+        return start, end, [*before, *after, *(item for pose in poses for item in self.seen[pose]), *closing]
+
+
+def _last(conditional: Item) -> PoseKey:
+    assert conditional.window
+    return conditional.owner, conditional.window[1]
 
 
 def stand_ins(
@@ -69,7 +102,7 @@ def stand_ins(
 
     Terms and sums have the `summed` measurements, and those landmarks. Rough ones may end too soon.
     """
-    skipped, pins = _Skipped(items, summed), set(hung)
+    skipped, pins = _Skipped([*items], summed, hung), set(hung)
     poses = skipped.back.keys() | skipped.ahead.keys()
     wanted = (poses & {*absent, *skipped.firsts, *skipped.lasts}) - pins
     for pin in sorted(wanted | (poses & pins)) if wanted else ():
@@ -78,11 +111,10 @@ def stand_ins(
         if pin not in wanted and given not in wanted:
             continue
         seqs, ranges = [seq for x in path for row in x.rows for seq in row[1:]], summed.ranges(pin[0])
-        is_first = given or start in skipped.firsts or min(seqs) == ranges[0, 0]
-        is_last, window = end in skipped.lasts or max(seqs) == ranges[-1, 1], (start[1], end[1])
-        # A conditional that looks only ahead says all that the summed path beyond does.
-        if not is_last and end in hung and (beyond := hung[end].window) and beyond[0] == end[1]:
-            path, is_last, window = [*path, hung[end]], True, (start[1], beyond[1])
+        is_first = given or start in skipped.firsts or start in skipped.closing or ranges[0, 0] in seqs
+        is_last = end in skipped.lasts or end in skipped.closing or ranges[-1, 1] in seqs
+        reach = [start[1], end[1], *(pose for item in path for pose in item.window or ())]
+        window = start[1] if given else min(reach), max(reach)
         loose = (start,) * (not is_first) + (end,) * (not is_last) if not is_rough else ()
         named = [tag for item in path if (factor := item.claims[0].factor) for tag in factor.landmarks]
         tags = np.intersect1d(np.array(named, dtype=np.int64), landmarks).tolist()
@@ -113,7 +145,8 @@ def _conditional(
     factor = path[0].claims[0].factor
     assert factor
     group = GROUPS[factor.landmark_values.shape[1]]
-    belief = MapGraph(group, pin[0]).belief({x.name: _rigid(x) for item in path for x in item.claims})
+    claims = {x.name: _rigid(group, x, given) for item in path for x in item.claims}
+    belief = MapGraph(group, pin[0]).belief(claims)
     frame, poses = belief.frame_of(pin), [*loose, *([given] if given else [])]
     tags = tuple(tag for tag in tags if belief.frame_of(tag) == frame)
     is_sound = belief.converged and not (belief.loose or belief.disputed or belief.anonymous)
@@ -139,20 +172,32 @@ def _conditional(
     return item_of(pin[0], Statement(claim, Cover(), needs, window=window))
 
 
-def _rigid(claim: Claim) -> Claim:
-    """A conditional becomes a piece, which holds its landmarks too loosely to matter.
+def _rigid(group: Group, claim: Claim, given: PoseKey | None) -> Claim:
+    """A step that one life doubted becomes a piece, since the other has summed it. So does a conditional.
 
-    So does a step that one life doubted, since the other has summed it.
+    That needs a hold on the shape of what it is given, or the solve would bend that far from where the
+    belief has it. Such a hold says nothing of any pin once that shape is given too. Other pins stay free.
     """
     if claim.odometry:
         return replace(claim, kind=Kind.PIECE, odometry=False)
     if claim.kind is not Kind.CONDITIONAL or not (factor := claim.factor):
         return claim
-    hold = np.eye(size := factor.root.shape[1]) / _LOOSE_M
-    factor = replace(
-        factor, root=np.vstack([factor.root, hold]), target=np.append(factor.target, np.zeros(size))
-    )
+    of_pose = np.where(np.arange(group.dof) < group.dim, _SHAPE_M, _SHAPE_RAD)
+    weights = np.full(factor.root.shape[1], 1 / _SHAPE_M)
+    weights[: len(factor.poses) * group.dof] = 1 / (of_pose if given in factor.poses else _FREE)
+    hold = null_space(_motions(group, factor.pose_values, factor.landmark_values, factor.up).T * weights).T
+    root, target = np.vstack([factor.root, hold * weights]), np.append(factor.target, np.zeros(len(hold)))
+    factor = replace(factor, root=root, target=target)
     return replace(claim, kind=Kind.PIECE, factor=factor, trusted=True)
+
+
+def _motions(group: Group, places: Floats, points: Floats, up: Floats | None = None) -> Floats:
+    """How poses, points and the direction up move in a pose's frame, as that pose does."""
+    origin, zero = group.identity(), np.zeros(group.dim)
+    slopes = [*-group.adjoint(group.inverse(places)), *group.point_residual(origin, points, zero)[1]]
+    if up is not None:
+        slopes.append(group.point_residual(origin, up, zero)[1] * (np.arange(group.dof) >= group.dim))
+    return np.vstack(slopes)
 
 
 def _seen_from(
@@ -162,10 +207,8 @@ def _seen_from(
     keys: list[Key] = [pin, *poses, *tags]
     means = belief.poses([pin, *poses])
     places = group.between(means[0], means[1:])
-    points, of_points, for_points = group.point_residual(
-        means[0], belief.landmarks(tags), np.zeros(group.dim)
-    )
-    for_pin = np.vstack([*-group.adjoint(group.inverse(places)), *of_points])
+    points, _, for_points = group.point_residual(means[0], belief.landmarks(tags), np.zeros(group.dim))
+    for_pin = _motions(group, places, points)
     slope = np.hstack([for_pin, block_diag(np.eye(len(poses) * group.dof), *for_points)])
     return places, points, slope @ belief.covariance(keys) @ slope.T, for_pin
 
