@@ -30,13 +30,13 @@ None counted a measurement twice or had a wrong mean. The six are frozen in `tes
 Three of them came from the 50 or so schedules that followed the first cures, so this kind is not exhausted. A wrong majority also stays dear: in 28 a healthy robot issued 400 measurements again, raw.
 
 `driftmap search --aim minorities` draws the first kind, with the same seeds. Of its first 20 fresh seeds, 90000 failed: a robot loses its archive and dies just before the peer returns,
-and a survivor loses 6 of its measurements for good. That is **open**, and is frozen beside the six.
-So are three later seeds: 90018 loses 4 measurements, 90026 loses 365, and in 90023 stored closures are not joined to their other ends in time.
+and a survivor loses 6 of its measurements for good. It is frozen beside the six.
+So are three later seeds: 90018 loses 4 measurements, 90026 loses 365, and in 90023 stored closures are not joined to their other ends in time. [All four have been mended since](minorities.md).
 
 ## Why 90026, 90018 and 90000 lose measurements
 
 We saved what a survivor held at the end of each, and replayed its choice and its solves. In all three it still holds every lost measurement, and its first solve uses them. A later check in
-`Believer.outlook` takes them out. Our first guess, that a receipt or a copy was missing, was wrong. All three are **open**: the fixes below were tried, and are not in the source.
+`Believer.outlook` takes them out. Our first guess, that a receipt or a copy was missing, was wrong. The fixes below were the first trial.
 
 **90026 is a moved tag.** The dead robot's path from seq 1309 on is in flooded terms, and no receipt is involved.
 

@@ -2,10 +2,13 @@
 
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from driftmap.engines.clustered.closures.asking import Asking
-from driftmap.model.measurements import Closure
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.held import INNER
+from driftmap.model.measurements import Closure, Sighting
 from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Table, demo, renumbered
 from tests.engines.clustered.fleet.test_retiring_path import raw_pieces
@@ -25,6 +28,25 @@ def test_the_sums_of_earlier_lives_are_joined(has_death):
         table.reboot(1)
     table.rest()
     assert table.status(0).engine["sums"] <= 2
+
+
+@pytest.mark.parametrize("restarts", [(), (63.0, 130.0, 170.0)])
+@pytest.mark.parametrize("loss", ["wipe", "lose_notes"])
+def test_what_a_robot_sums_after_a_lost_disk_is_joined_though_another_has_died(loss, restarts):
+    table = Table(demo(3, **SMALL, duration_s=360, **{"rates.closures_per_min": 0}))
+    table.run_until(40.0)
+    table.kill(2)
+    table.run_until(60.0)
+    getattr(table, loss)(0)
+    table.restart(0)
+    for second in restarts:
+        table.run_until(second)
+        table.reboot(0)
+    table.rest().assert_right()
+    sums = table.engine(1)._mapper._holdings.sums.values()
+    place = Coverage.of(max(sums, key=lambda held: held.sizes).account(INNER).ranges)
+    seen = np.array([m.seq for m in table.logs[0] if m.t > 100 and isinstance(m, Sighting)])
+    assert place.covers(0, seen).all() and place.sizes.keys() >= {0, 1}
 
 
 def old_disk_among_most(is_seen_after_backup):

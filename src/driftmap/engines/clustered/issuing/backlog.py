@@ -3,8 +3,9 @@
 Only those that were made before this life began can have been, and their times show which: the newest was
 made no later than now, and so were its peers' newest, which matters if a client posts the log again at its
 old pace. A client may also give them new times. So a robot that knows that it has forgotten a life doubts
-them all, until it has caught up with every robot that may hold what that life shared. So does one that
-starts on an empty disk among parked robots, until one of them measures again and shows how old the shift is.
+them all, until it has caught up with every robot that may hold what that life shared, or until its log is
+longer than that life's can have been. So does one that starts on an empty disk among parked robots, until one
+of them measures again and shows how old the shift is.
 Their terms are sealed: see `sums/delivery.py`.
 
 A life that doubted its disk only for want of company ceases to, once most of the fleet has vouched for it.
@@ -21,6 +22,7 @@ from driftmap.engines.clustered.sums.company import Company
 from driftmap.model.measurements import Measurement
 
 NOTE, FORGOTTEN_NOTE, UNVOUCHED_NOTE = b"backlog", b"forgotten", b"unvouched"
+_ANY_TIMES, _OLD_TIMES = b"1", b"2"  # With which a forgotten life's measurements are known to come back.
 _EVERY = 8  # Measurements whose times stand for their neighbours'.
 
 
@@ -51,7 +53,9 @@ class Backlog:
         self._began_t = -inf  # This life began no earlier in the shift, by what robots in reach have said.
         self._times: list[tuple[float, int]] = []  # With seqs, since the last step.
         self._is_in_doubt: bool | None = None
-        self._has_forgotten = self._noted_forgotten = FORGOTTEN_NOTE in notes
+        self._forgotten = self._noted_forgotten = notes.get(FORGOTTEN_NOTE)
+        self._reminded = inf  # The last seq that a forgotten life is known to have shared.
+        self._first_heard_t = -inf  # The first age of the shift that peers gave this life.
         self._last_measured = -1
         self._stopped_t: float | None = None  # What its peers' newest time was when it joined them.
 
@@ -63,9 +67,10 @@ class Backlog:
         """Records of another kind have the measurements up to that seq."""
         self.last_seq = self._unvouched.after = max(self.last_seq, last_seq)
 
-    def doubt(self) -> None:
-        """The notes don't know of all that earlier lives have shared."""
-        self._is_in_doubt = self._has_forgotten = self._is_belied = True
+    def doubt(self, addressed: int) -> None:
+        """The notes don't know that earlier lives have shared measurements up to that seq."""
+        self._is_in_doubt = self._is_belied = True
+        self._forgotten, self._reminded = _ANY_TIMES, addressed
         self._stopped_t = None
 
     def step(self, age_s: float, inherited: int, company: Company, shift_s: float = -inf) -> None:
@@ -88,9 +93,23 @@ class Backlog:
         self._before_life = max(self._before_life, inherited, *(seq for t, seq in times if t < began_t))
         if self._is_in_doubt:
             self.last_seq = max(self.last_seq, self._before_life)
-        self._has_forgotten &= not company.has_met_all
-        if self._has_forgotten or self._stopped_t is not None:
+        self._first_heard_t = shift_s if self._first_heard_t == -inf else self._first_heard_t
+        if self._forgotten and self._before_life >= self._reminded:
+            self._forgotten = _OLD_TIMES
+        if company.has_met_all or (times and self._is_beyond_forgotten(min(times)[0], shift_s)):
+            self._forgotten = None
+        if self._forgotten or self._stopped_t is not None:
             self.last_seq = max(self.last_seq, self._last_measured)
+
+    def _is_beyond_forgotten(self, t: float, shift_s: float) -> bool:
+        """Whether no earlier life can have had a measurement of that time. The dead will never say so.
+
+        Peers that are measuring show how old the shift was at this life's start. Given new times, the old
+        log may take that long again.
+        """
+        return shift_s > self._first_heard_t and t > self._began_t * (
+            1 if self._forgotten == _OLD_TIMES else 2
+        )
 
     def meet(self, company: Company, addressed: Mapping[int, int]) -> None:
         """Once it has issued what is in doubt. Other lives are known to have addressed up to those seqs."""
@@ -107,11 +126,8 @@ class Backlog:
         self.last_seq = max(self.last_seq, last_seq)
         is_new, self._noted = self.last_seq != self._noted, self.last_seq
         notes: dict[bytes, bytes | None] = {NOTE: b"%d" % self.last_seq} if is_new else {}
-        if self._has_forgotten != self._noted_forgotten:
-            notes[FORGOTTEN_NOTE], self._noted_forgotten = (
-                b"1" if self._has_forgotten else None,
-                self._has_forgotten,
-            )
+        if self._forgotten != self._noted_forgotten:
+            notes[FORGOTTEN_NOTE] = self._noted_forgotten = self._forgotten
         may_end = not self._is_belied and self.last_seq > self._unvouched.after
         if (note := msgspec.json.encode(self._unvouched) if may_end else None) != self._noted_unvouched:
             notes[UNVOUCHED_NOTE] = self._noted_unvouched = note

@@ -1,0 +1,46 @@
+# When one peer knows more of a robot than the rest
+
+**The problem.** `driftmap search --aim minorities` failed 4 of 28 fresh schedules, and one of them lost 365 measurements. [Three had been traced](breaking-joined-sums.md#why-90026-90018-and-90000-lose-measurements).
+We expected one root, and found three. In none was a copy missing: the survivors held all that they needed.
+
+| seed | what happened | cause | now |
+| --- | --- | --- | --- |
+| 90026 | 365 measurements were lost | a joint that clashed with one sum was barred once it was added to any | only a sum that it is added to can bar it |
+| 90000, 90018 | 6 and 4 closures were lost | stand-ins could not start where raw path follows summed path | they run on through the other life's conditionals |
+| 90023 | closures were never agreed | three robots could never fetch a sum, and so were never in sync | an ask names the version that it must pass |
+| 110005 | a `peer_age_s` was 86 s too old | a copied survey of a skipped sum was the newest measurement in use, and had no time | it counts only if a later measurement of that sum does, or if it is the sum's last |
+
+## Stand-ins across a cut
+
+Given the tags, a path is a Markov chain. One life's records are a whole factorisation of it: raw pieces where it left the path raw, and a chain of conditionals where it summed it.
+So they give every pin's exact conditional after another life has summed across their cuts, up to the end of that telling. Stand-ins had used only the raw pieces, and one conditional at the far end.
+
+| option | result |
+| --- | --- |
+| add the one conditional at the raw path's start, with the existing hold of 1 m and 1 rad on all that it names | Both seeds passed, but one solve did not converge. The hold let the solve turn the given pin by 0.5 rad to ease a residual of a sigma or two. So where it did converge, it had the same freedom to linearise far from the belief |
+| a hold of 0.3 or 0.1 | It converges, with that pin 0.21 or 0.03 rad off. But such a hold is false information about the new pin, and grows as it stiffens |
+| stack the linear rows, as bridges do | Not built. An untagged stretch lays the tags out decimetres from where a conditional has them, so it would need a solve of its own |
+| **hold only the shape of what the conditional is given** | The hold is projected off the pin's own motions. It is then a factor on the given variables alone, and cancels from the result however stiff it is |
+
+Every conditional whose path ends where the raw path starts is now a link. So the pins just before a cut are restated exactly too, where they used to be rough. In twelve mixes of raw and summed stretches, with up to
+seven sharp closures beside the cuts, means are within 0.02 mm of the batch solution (`test_stand_ins.py`).
+
+## A sum that could not come back
+
+A robot on an old disk copied version 1 of its earlier life's sum, so the majority dropped that sum as absorbed. The peer returned with version 2. Up to three differences are sent as they came. The first was refused as old,
+and the second then had nothing to start from. The majority asked again every second or two, for good. A robot reads no closure letters from a stranger until it has been in sync with it, which is how this showed.
+We first looked for the fault among the closures. The test of that case had passed because its two versions were one difference.
+
+Always answering from 0 to the newest version would have needed no new field, but it gives up the common boundaries by which a crowd catches up. The field is sent only by a robot that has dropped the sum.
+
+## A lost disk after a death
+
+A life that was told of terms which it had forgotten sealed everything until it had met every robot. After a death that is never, so all its later path stayed flooded.
+
+| option | why not |
+| --- | --- |
+| stop once most of the fleet has been met | The minority is just who holds the rest, and a log that is posted again slowly would then go into shared sums |
+| **stop once the log is longer than the forgotten life's can have been** | Measuring peers show how old the shift was at the start. If the forgotten measurements came back with their old times, the doubt ends there. If they got new times, it ends at twice that |
+
+Three robots drove for 360 s, with a death at 40 s, a wipe at 60 s and three restarts. Flooded terms fell from 63 to 26, and raw records from 83 to 46. All of the wiped robot's path after 75 s is in the shared sum, where none was.
+What remains is its backlog, and [what any death leaves](joining-after-restarts.md#what-a-death-still-leaves). If every living peer is parked, nothing shows the shift's age, and the doubt lasts until one drives.
