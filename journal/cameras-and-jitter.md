@@ -43,6 +43,26 @@ The audit had allowed such a robot to widen its sightings too, and to count the 
 A margin of a tenth was then added, for the samples' error. On four drives of 70 m the widest answer that the audit passes fell from 13.1 to 16.2 times the batch's sigma, to 9.7 to 12.1.
 With a margin of 0.15, 45 fresh drives covered 96.7 to 99.8% in their four settings. Those without a conflict were at 1.06 to 1.73 times the need, so short ones can still miss 1.5.
 
+## A rough floor
+
+If every true step is jolted, sound odometry jitters as understated odometry does. The tags had to rule that noise out by a χ² of 10.8, and often seemed not to.
+Such vehicles were widened 1.2 to 2.6 times. Printing each fit's gains showed that the evidence was there, and that we weren't reading it.
+
+| change | what it gains by itself |
+| --- | --- |
+| the likelihood is worked out at the jitter's variance, where it had been extrapolated from the first fall | a jolt of 3 sigmas is ruled out by 25 to 63, against 4 to 34 |
+| a robot's own priors may rule noise out, by the steps from each to the next | with 5 m of tags and 15 priors, by 5 to 40, against 0 to 4 |
+| jitter of variance v counts as noise unless it is v times less likely, in place of 220 times | jolts of 1.5 sigmas, which tags rule out by only 2 to 18, widen none of 10 drives, against 4 of 8 |
+| a noisy robot's poses cover only the errors that it is sure of, as any other's do. The others were that same noise, counted again | the two worst short drives go from 1.61 times the need to 1.53 and 1.51 |
+| 128 samples with no margin, in place of 48 with a tenth | those go to 1.44 and 1.43 |
+
+**What failed:** the mean of both variances by their likelihood, which needs no threshold. At even odds three of ten understated drives had 0.6 of the need, and at three to one another was 6.8 sigma off.
+Dropping the jitter rule was not tried again, since 8 of 18 drives had then been 8 to 15 sigma off.
+
+**What is left of the width.** Stiff odometry hangs a pose from tags up to 40 m away. The same steps placed those tags, so the two errors largely cancel, but we add their variances.
+Beside surveys one axis can have 3.4 times its need. The cross term is (v − 1) K̇ Σ Kᵀ, with K̇ the slope of the pose's gains for the steps' variance. It was not built: it doubles every
+stored gain, and is subtracted from sampled figures, so it could leave an error bar too tight.
+
 ## The rest
 
 **A late camera** was forgotten 3,200 steps after the stop that showed it, and earlier poses were not covered. The lag now goes into the same record, and counts for all that robot's poses until the log rules it out.
@@ -77,8 +97,7 @@ Without the second, three fail, in which true surveys lose to biased odometry. I
 
 - An offset that only surveys show is not tried as an explanation. At 8 mrad every sigma grew 3.8 times, and at 15 all four true surveys were rejected. Nor is path covered that was summed before an offset showed. Both need a row's slope for the offset, which depends on the way that each robot faced.
 - A late camera that only surveys, closures or peers show is not found, nor is a robot whose camera and wheels are off alike.
-- The jitter rule has a price. If each true step of a sound vehicle is jolted on every axis, 20 of 40 short drives are widened 1.2 to 2.2 times, and the audit fails nine.
-- On 4 of 18 short drives that understate their noise, poses have 1.5 to 1.6 times the need. Without the margin it was 2, but we kept that for coverage.
+- Surveys, closures and peers' tags can't rule jitter out. A short drive that understates its noise can still, rarely, have over 1.5 times the need.
 - Understated odometry can still pass for false steps. Six of 27 generated shifts then had conflicts or disputes, and 4 to 400 times the need.
 - Where a tag size of 2 to 3% strains promoted closures, means can miss 1 cm: in 5 of 12 crowded shifts, and by 45 mm in the one that was measured. That one is the same if the robot publishes nothing.
 - A tag size that is 12 to 14% off, on a robot that drove alone, is found neither by its own fits nor by its peers. After they met, means were 8 to 66 cm from the batch. Errors of −8%, 10% and 25% were right.

@@ -71,7 +71,7 @@ def test_jitter_is_no_noise_where_priors_show_the_wheels_to_be_sound(times, held
     assert passes(among_priors(1).logs[0], lambda x: widened(x, times)) is held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the robot takes its shaking for noise")
 @pytest.mark.parametrize("ride", [RoughFloor, among_priors], ids=["among tags", "among priors"])
 def test_a_sound_robot_on_a_rough_floor_widens_nothing(ride):
-    assert converged(ride(seed=1).table().rest()).held
+    for seed in range(1, 5):
+        assert converged(ride(seed=seed).table().rest()).held

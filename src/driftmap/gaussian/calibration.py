@@ -29,6 +29,10 @@ class Calibration(NamedTuple):
     is_sure: bool = False  # Otherwise the errors may well be noise, and count only if other robots have some.
 
     @property
+    def sure_errors(self) -> Floats:
+        return self.errors * self.is_sure
+
+    @property
     def is_sound(self) -> bool:
         return self.variance == 1 and not self.is_sure
 

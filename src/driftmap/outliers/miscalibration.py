@@ -32,7 +32,7 @@ _SPREADS = 0.0, 0.125, 0.35, 1.0  # Of the errors, over the likely ones.
 _PRICE = gate(1, 1e-3)  # In χ², for each kind of error that is not nil.
 # Each robot's unknowns cost three solves. Beyond so many slots, the least strained have none.
 _MOST_SLOTS, _FEWEST_ROBOTS, _MOST_ROBOTS = 100_000, 3, 32
-_SAMPLES, _SAMPLED = 48, 1.1  # And a margin on their sigmas, which are good to a tenth.
+_SAMPLES = 128  # Their sigmas are good to 6%.
 _WAVES, _PLACE_M = 4, 50.0  # A robot's part of a sum is much the same over that distance.
 _UNSURE = 1.1**2  # On Σ, where errors are common. It is for the owners' own errors in estimating them.
 _MEASURED = 0.5  # A sigma of so much of a likely error is mostly from measurements.
@@ -172,7 +172,7 @@ class Miscalibration:
                 excess**0.5 * root @ random.standard_normal((root.shape[1], _SAMPLES))
             )
         loads = self._jacobian.T @ (pulls * self._used[:, None])
-        return self._solution.sigma.times(loads) * (_SAMPLED / _SAMPLES**0.5)
+        return self._solution.sigma.times(loads) / _SAMPLES**0.5
 
     def _pull(self, offsets: Floats) -> Floats:
         """Λ times each column."""

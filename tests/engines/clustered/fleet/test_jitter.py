@@ -3,7 +3,6 @@
 from functools import cached_property
 
 import numpy as np
-import pytest
 
 from driftmap.engines.clustered.path.calibration_pool import Pool, Shown
 from driftmap.geometry import GROUPS
@@ -27,9 +26,13 @@ def test_a_vehicle_that_shakes_on_a_rough_floor_is_not_widened():
         assert Shaking("none", seed=seed).table().rest().findings()[0].median_ratio < 1.2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its poses have 1.6 times what is needed")
 def test_a_short_drive_that_understates_its_noise_is_no_wider_than_it_needs():
     assert converged(Ride("park", understated=10, seed=1).table().rest()).held
+
+
+def test_so_much_jitter_is_covered_though_the_tags_lean_the_other_way():
+    ride = Ride("park", 3, understated=10, seed=5)
+    assert ride.misses(ride.table().rest()) < 4.5
 
 
 def test_sharp_turns_and_stops_are_not_taken_for_noise():

@@ -141,7 +141,7 @@ def covering_spreads(window: Window, known: Calibration) -> Floats:
     """With all that the calibration does to each pose."""
     if known.is_sound:
         return window.spreads
-    shifts = Sensitivity(window.settled.fit).shifts(window.given, known.errors)[..., None]
+    shifts = Sensitivity(window.settled.fit).shifts(window.given, known.sure_errors)[..., None]
     return noisy_spreads(window, known.variance) + shifts @ shifts.mT
 
 

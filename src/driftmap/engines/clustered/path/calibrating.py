@@ -20,13 +20,13 @@ from driftmap.engines.clustered.chain.sensitivity import Giving, Sensitivity, lo
 from driftmap.engines.clustered.path.calibration_pool import (
     ANY_ODDS,
     PRICE,
-    VARIANCES,
     Gap,
     Pool,
     Shown,
     likeliest,
 )
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
+from driftmap.engines.clustered.path.jitter import VARIANCES, gains_by_priors, jitter_of
 from driftmap.engines.clustered.path.screening import screening
 from driftmap.engines.clustered.path.store import Block, Store
 from driftmap.engines.clustered.path.tilts import up_by_prior
@@ -40,7 +40,6 @@ _SPAN_BLOCKS, _SPANS = 2, 8  # One fit has 400 steps, and an estimate pools 160 
 _REACH = 48  # Spans, within which it looks for those that have tags.
 _FEWEST_STEPS, _MOST_LANDMARKS = 16, 48  # Of one fit.
 _CHANGE_SIGMAS = 8.0  # Of a step.
-_STRIDE = 7  # Steps, over which noise adds up and a vehicle's shaking doesn't.
 _GAPS = 8  # At most, of a fit, besides its best.
 _NOTE = b"calibration"
 _FAULT = gate(1, 1e-4)  # The price of a moved tag, as a rival to such noise.
@@ -102,7 +101,7 @@ def _of_span(store: Store, issued: Issued, first: int, screened: int | None, fal
     left_out = np.unique(np.concatenate([lot[slice(*lot.searchsorted(ends))] for lot in lots]))
     if screened is not None and screened < last and not issued.has(store.steps_around(last)[:1]).all():
         last = screened
-    basis = last, sum(block.size for block in blocks), zlib.crc32(left_out.tobytes())
+    basis = last, sum(x.size + len(x.priors) for x in blocks), zlib.crc32(left_out.tobytes())
     kept = store.calibrations.pop(first, None)
     if not kept or kept[0] != basis:
         kept = (
@@ -148,7 +147,7 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints) -> Shown | None:
     settled, count = suspect_fit(chain, pinned=True), chain.redundancy
     if not (settled.converged and count):
         return None
-    loose, giving, scale, gains = _weighed(fit := settled.fit)
+    loose, giving, scale, gains = _weighed(fit := settled.fit, np.exp((jitter := jitter_of(chain)).min()))
     if not np.isfinite(moments := giving.moments / scale).all():
         return None
     if gains.max() > PRICE / 2 and screening.gain_by_a_move(fit) > gains.max() + _FAULT:
@@ -166,17 +165,8 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints) -> Shown | None:
     # At a steady speed only noise would speak of a lag, and falsely if it is not as stated.
     if np.ptp(times(chain.steps.roots, Sensitivity(fit).moves), axis=0).max() < _CHANGE_SIGMAS:
         moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
-    jitter = np.append(_jitter(chain, 1), _jitter(chain, _STRIDE)) - np.log(scale)
-    return Shown(moments, gains, _gaps(fit, giving, scale), len(chain.steps) - 1, jitter)
-
-
-def _jitter(chain: Chain, steps: int) -> Floats:
-    """See `Shown`. It compares so many steps with as many that follow."""
-    way = np.cumsum(chain.group.log(chain.steps.values), axis=0)
-    changes = times(
-        chain.steps.roots[steps:-steps], way[2 * steps :] - 2 * way[steps:-steps] + way[: -2 * steps]
-    )
-    return np.asarray(np.log(np.median(changes**2, axis=0) / (2 * steps * gate(1, 0.5)) + TINY))
+    gains += gains_by_priors(chain, store.priors_on(chain))
+    return Shown(moments, gains, _gaps(fit, giving, scale), len(chain.steps) - 1, jitter - np.log(scale))
 
 
 def _by_tilts(store: Store, fit: Fit, without: Floats, scale: float) -> Floats:
@@ -219,8 +209,8 @@ def _gaps(fit: Fit, giving: Giving, scale: float) -> list[Gap]:
     ]
 
 
-def _weighed(fit: Fit) -> tuple[Fit, Giving, float, Floats]:
-    """Tries ever larger variances of the steps, until the marginal likelihood clearly falls.
+def _weighed(fit: Fit, suspected: float) -> tuple[Fit, Giving, float, Floats]:
+    """Tries ever larger variances of the steps, past a suspected one and until the likelihood clearly falls.
 
     Returns the fit at the best, with the variance that all its measurements then share; and each one's gain.
     """
@@ -237,7 +227,7 @@ def _weighed(fit: Fit) -> tuple[Fit, Giving, float, Floats]:
         scale = max(misfit / count, 1.0)  # What all measurements share is the belief's `noise_scale`.
         costs.append(misfit / scale + count * np.log(scale) + volume)
         found.append((loose, giving, scale))
-        if not costs[-1] <= min(costs) + 2:
+        if not (costs[-1] <= min(costs) + 2 or variance < suspected):
             break
     beyond = costs[-1] + (costs[-1] - costs[-2]) * np.arange(1, len(VARIANCES) - len(costs) + 1)
     return *found[int(np.argmin(costs))], costs[0] - np.append(costs, beyond)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.engines.clustered.path.jitter import VARIANCES, as_noise
 from driftmap.gaussian.calibration import GYRO, LAG, TILT, WHEELS, YAW, Calibration, likely_errors
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
@@ -20,10 +21,7 @@ from driftmap.model.beliefs import SensorError
 # Before any evidence: the odds of any error, and of each one besides. Gravity steadies most roll and pitch.
 ANY_ODDS, _USUAL_ODDS, _ROLL_ODDS, _LAG_ODDS = 0.01, 0.5, 0.01, 1e-4
 _ASKEW_ODDS = 0.005  # Of an inclinometer, whatever the other sensors do.
-VARIANCES = 3.0 ** np.arange(8)  # Of the steps, over the stated: those that are tried.
-PRICE = gate(1, 1e-3)  # In χ²: of any but the first, and of whatever the fits rule out.
-_LEAST_JITTER, _ALIKE = 2.0, 4.0  # In variance: over the stated, and between two axes.
-_BY_CHANCE = 12.0  # 4.5 sigmas of a jitter, times the root of the count behind it.
+PRICE = gate(1, 1e-3)  # In χ²: of any variance but the stated, and of whatever the fits rule out.
 
 Gap = tuple[tuple[int, int], float, float]  # Two tags, how far apart the camera has them, and its variance.
 
@@ -35,7 +33,6 @@ class Shown(NamedTuple):
     gains: Floats  # By how much each variance lowers twice the negative log likelihood.
     gaps: list[Gap]  # The first shows a scale best.
     steps: int
-    # By axis: the logarithm of the variance by which each step differs from the next. Then that of strides.
     jitter: Floats
 
 
@@ -71,7 +68,7 @@ class Pool:
 
     def report(self, step_rad: Floats, lag: float) -> dict[str, SensorError]:
         """For the status. It is given a step's sigmas of rotation, and the lag that poses cover."""
-        errors = np.append(self.calibration.errors[:LAG] * (not self.calibration.is_sound), lag)
+        errors = np.append(self.calibration.sure_errors[:LAG], lag)
         dim, units = self.group.dim, np.ones(len(errors))
         units[GYRO[dim]] = step_rad
         axes = "roll", "pitch", "yaw"
@@ -93,22 +90,11 @@ class Pool:
 
     @property
     def _variance(self) -> float:
-        """Tags show it slowly. But a vehicle would hardly wander on every axis in proportion to the sigmas.
-
-        So such jitter is taken for noise, unless the tags rule that out.
-        """
+        """Tags show it slowly. Jitter shows it at once, but may also be a rough floor."""
         gains, steps = self._gains, np.array([each.steps for each in self.shown])
-        jitter, strides = np.split(steps @ [each.jitter for each in self.shown] / steps.sum(), 2)
-        chance, mean = _BY_CHANCE / steps.sum() ** 0.5, jitter.mean()
-        if (
-            min(mean, strides.mean()) > chance / len(jitter) ** 0.5
-            and jitter.min() > (least := np.log(_LEAST_JITTER))
-            and strides.min() - least < mean < strides.mean() + least  # Manoeuvres add up faster than noise.
-            and np.ptp(jitter) < min(max(np.log(_ALIKE), chance), mean)
-            and np.interp(mean, np.log(VARIANCES), gains, right=-np.inf) > gains.max() - PRICE
-        ):
-            return float(np.rint(np.exp(mean)))
-        return float(VARIANCES[gains.argmax()]) if gains.max() > PRICE else 1.0
+        variance, gain = as_noise(steps @ [x.jitter for x in self.shown] / steps.sum(), steps.sum(), gains)
+        priced = gains - PRICE * (VARIANCES > 1)
+        return float(variance if gain > priced.max() else VARIANCES[priced.argmax()])
 
     @cached_property
     def _moments(self) -> Floats:

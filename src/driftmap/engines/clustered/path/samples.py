@@ -142,7 +142,7 @@ def _checksums(segments: Segments, forces: Forces, bases: Ints) -> Ints:
     high = int(bases[:, 3].max())
     low = int(bases[:, 2].min(where=bases[:, 0] <= bases[:, 1], initial=high))  # Of those that are known.
     blocks = segments.store.blocks[low : high + 1]
-    sizes = np.cumsum([0, *(block.size for block in blocks)])
+    sizes = np.cumsum([0, *(block.size + len(block.priors) for block in blocks)])
     counts = sizes.take(bases[:, 3] + 1 - low, mode="clip") - sizes.take(bases[:, 2] - low, mode="clip")
     loads = forces.on(int(bases[:, 0].min()), int(bases[:, 1].max()))
     others = _mixed(segments.variables, bases[:, :2]) + 3 * _mixed(segments.left_out, bases[:, 4:6])

@@ -19,7 +19,7 @@ from driftmap.engines.clustered.path.issued import overlap
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.measurements import Measurement, Odometry, PosePrior, Sighting, Survey, Tilt
-from driftmap.model.ranges import merged
+from driftmap.model.ranges import merged, ranges_of
 from driftmap.system.shelf import Shelf, bytes_of, columns_in
 
 BLOCK_STEPS = 200
@@ -39,6 +39,7 @@ class Block(msgspec.Struct, array_like=True, gc=False):
     steps: int = 0
     size: int = 0  # How many measurements it has.
     seqs: list[int] = []  # Theirs, as the first and last of each range.
+    priors: list[int] = []  # The seqs of the priors on its poses, which are not among those.
 
     @property
     def first(self) -> int:
@@ -194,6 +195,12 @@ class Store:
         read = self._read_log(max(seq - _WORTH_A_READ, 0), seq)
         return next((m for m in read if isinstance(m, PosePrior) and m.pose == pose), None)
 
+    def priors_on(self, chain: Chain) -> list[PosePrior]:
+        first, last = (self.block_of(number) for number in self.numbers_of(chain.poses[[0, -1]]).tolist())
+        seqs = sorted(seq for block in self.blocks[first : last + 1] for seq in block.priors)
+        read = read_ranges(self._read_log, ranges_of(seqs)) if seqs else ()
+        return [m for m in read if isinstance(m, PosePrior) and m.pose in chain.poses]
+
     def steps_around(self, number: int) -> Ints:
         """The seqs of the steps into and out of a pose, where there are any."""
         first, last = self.run_of(number)
@@ -252,6 +259,9 @@ class Store:
             self._load(at).add(m)
             self.blocks[at].take(m.seq, m.seq)
             changed.add(at)
+        elif isinstance(m, PosePrior):
+            changed.add(at := bisect_left(self.blocks, m.pose, key=lambda block: block.last))
+            self.blocks[at].priors.append(m.seq)
         return isinstance(m, Sighting | Tilt)
 
     def _introduce(self, pose: int, changed: set[int]) -> None:
