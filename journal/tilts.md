@@ -112,17 +112,22 @@ measurements went from over a minute to 2 s.
 ## Near the vertical
 
 At a pitch of 1.55, means were up to 0.5 m from the batch, and at π/2 the audit often had no solution. Roll's slope is 1 / cos(pitch), so there a turn of 2 mrad changes a tilt's weight by a fifth.
-No term can follow that, and at the pole the cost has no minimum. So the residual itself had to change, and as little of it as would do.
+No term can follow that, and at the pole the cost has no minimum. Those are two troubles, and our first mend took them for one.
 
 | option | result |
 | --- | --- |
-| keep steep tilts raw, as single measurements | not built: each is a pin for good, and the pole stays |
 | compare every tilt as a direction | not built: it would change the stated residual for every vehicle |
 | compare a reading within 5.7° of the vertical as a direction | within 0.8 mm in all 60 drives, but at a pitch of 1.44 one sigma was 0.972 of the batch's |
-| the same within 11.5° | chosen: 54 drives from level to π/2 are within 0.3 mm, with sigmas of 1.026 or more |
+| the same within 11.5° | 54 drives were within 0.3 mm of an audit that did the same, but 11 to 29 mm from the solution over the stated residual |
+| the same within 2.3° | means are within 2.1 mm, but at pitches of 1.45 to 1.52 sigmas fall to 0.86 of the batch's. Factors fail their trials and are halved, so 60 tilts make up to 110 raw records |
+| **state each tilt within 11.5° singly, and compare it as a direction only within four sigmas of the vertical** | chosen: 14 drives from 1.33 to π/2 are within 0.4 mm, with sigmas of 1.03 or more. So are ten with sharp, rough, late or dense tilts |
 
 The choice goes by the reading and never by the state, so each cost is smooth. Roll's sigma counts as it does at the cone's rim, so weights are continuous there.
-A steep drive still makes more raw records: up to 38 in 30 m with 10 mrad tilts, against 2 on the level. Inside the cone an inclinometer must give both angles.
+A single tilt is linearised afresh by every belief, so its weight is right. We had turned that down for its pins, but most steep path was raw already: 60 tilts now make 63 records, against up to 38.
+Sharp tilts used to be summed there, and no longer are. Inside the cone an inclinometer must give both angles.
+
+The small cone can't go. In polar coordinates (ρ, φ) about the vertical, a tilt costs (φ − φₘ)² / σ² + (ρ − ρₘ)² / σ². If its neighbours hold the pose on the far side, the cost falls all the way to ρ = 0 along φₘ,
+where roll is undefined, so there is no batch solution to be near. A reading within four sigmas may well be of such a pose.
 
 ## Still open
 

@@ -51,7 +51,8 @@ class Verticals:
         jacobian[self._coordinates, 3] = np.cross(np.eye(3), turns[:, None, :, 2])
         if (is_polar := self._problem.polar[self._factors]).any():
             stated, at = self._problem.ups[is_polar], self._coordinates[is_polar, :2]
-            residuals, _, slopes = tilt_residual(turns[is_polar, :, 2], tilt_of(stated))
+            weights = tables.diagonal(self._problem.factor_information)[at[:, 1:]] ** 0.5
+            residuals, _, slopes = tilt_residual(turns[is_polar, :, 2], tilt_of(stated), weights)
             d[at] = stated[:, :2] + residuals
             jacobian[at] = np.einsum("nij,njkl->nikl", slopes, jacobian[self._coordinates[is_polar]])
         rows, at = self._product.rows[self._rows], self._problem.first_row + self._rows

@@ -2,17 +2,24 @@
 
 For Rz(yaw) Ry(pitch) Rx(roll), that *up* is (−sin pitch, sin roll cos pitch, cos roll cos pitch).
 
-Roll has no meaning where the pose points straight up or down. So a tilt that reads nearly so is compared by
-the two angles from its own up, along and across its meridian. Roll's sigma counts as at the rim of that cone.
+Roll has no meaning where the pose points straight up or down. A reading within a few sigmas of that may
+be of a pose on the far side, and the differences then have no minimum. So it is compared by the two angles
+from its own up, along and across its meridian. Roll's sigma counts as at the rim of that cone.
 """
 
 import numpy as np
 from scipy.spatial.transform import Rotation
 
 from driftmap.geometry.group import TINY, matrix_of, times, vector_of, wrapped
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Bools, Floats
 
-_STEEP = 0.2  # The cosine of the pitch at that rim, which is 11.5° from the vertical.
+_RIM_SIGMAS = 4.0  # Of the pitch.
+_STEEP = 0.2  # The cosine of a pitch that is 11.5° from the vertical. No cone is wider.
+
+
+def is_steep(tilt: Floats) -> Bools:
+    """Whether a few milliradians change its weight by more than a linearisation can allow for."""
+    return np.asarray(np.abs(np.cos(tilt[..., 1])) < _STEEP)
 
 
 def up_of(tilt: Floats) -> Floats:
@@ -26,15 +33,19 @@ def tilt_of(up: Floats) -> Floats:
     return vector_of(np.arctan2(y, z), np.arctan2(-x, np.hypot(y, z)))
 
 
-def tilt_residual(up: Floats, measured: Floats) -> tuple[Floats, Floats, Floats]:
-    """The wrapped differences, and their Jacobians for a turn of the pose and for `up`, in its frame."""
+def tilt_residual(up: Floats, measured: Floats, weights: Floats) -> tuple[Floats, Floats, Floats]:
+    """The wrapped differences, and their Jacobians for a turn of the pose and for `up`, in its frame.
+
+    `weights` are the pitches' columns of the roots of their information.
+    """
     residual, for_up = wrapped(tilt_of(up) - measured), _slopes(up)
-    if (is_steep := np.abs(np.cos(measured[..., 1])) < _STEEP).any():
-        roll, own = measured[is_steep, 0], up_of(measured[is_steep])
+    gains = np.maximum(np.linalg.norm(weights, axis=-1) / _RIM_SIGMAS, 1 / _STEEP)
+    if (inside := np.abs(np.cos(measured[..., 1])) * gains < 1).any():
+        roll, own = measured[inside, 0], up_of(measured[inside])
         across = vector_of(0 * roll, np.cos(roll), -np.sin(roll))
-        axes, scales = np.stack([np.cross(across, own), across, own], axis=1), np.array([1 / _STEEP, 1.0])
-        seen = times(axes, up[is_steep])
-        residual[is_steep], for_up[is_steep] = scales * tilt_of(seen), scales[:, None] * _slopes(seen) @ axes
+        axes = np.stack([np.cross(across, own), across, own], axis=1)
+        seen, scales = times(axes, up[inside]), vector_of(gains[inside], np.ones(len(roll)))
+        residual[inside], for_up[inside] = scales * tilt_of(seen), scales[..., None] * _slopes(seen) @ axes
     return residual, np.cross(for_up, up[..., None, :]), for_up
 
 

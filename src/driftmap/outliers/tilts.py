@@ -58,7 +58,7 @@ def _pass(selection: Selection, factors: list[Factor], nodes: Ints) -> Bools:
         ups = times(turns, stated)[frames == frame]
         axes[frames == frame] = level_axes(ups[np.linalg.norm(ups - np.median(ups, axis=0), axis=1).argmin()])
     seen = turns.mT @ axes
-    gaps, for_turn, _ = tilt_residual(seen[..., 2], tilt_of(stated))
+    gaps, for_turn, _ = tilt_residual(seen[..., 2], tilt_of(stated), roots[..., 1])
     slopes = roots @ np.concatenate([0 * for_turn, for_turn, 0 * for_turn, -for_turn @ seen], axis=2)
     spreads = slopes @ solution.marginals.joint(np.column_stack([nodes, plumbs])) @ slopes.mT
     most, passes = max(selection.inliers.scale, selection.drift) * gate(2), np.zeros(len(nodes), dtype=bool)

@@ -139,7 +139,8 @@ def _offsets(problem: Problem, state: Floats, count: int) -> Iterator[tuple[Fact
             late = np.einsum("nij,nj->ni", plain.linearised(group, state)[1], moves[factors.a])
             offsets[..., 1], offsets[..., 2] = _SCALE * seen, -_LAG * late
         elif factors.kind is Kind.TILT:
-            offsets[..., -2:] = _TILT * tilts.linearised(state[factors.b], factors.value)[1][..., 3:5]
+            slopes = tilts.linearised(state[factors.b], factors.value, factors.root)[1]
+            offsets[..., -2:] = _TILT * slopes[..., 3:5]
         yield factors, offsets
 
 

@@ -156,7 +156,7 @@ class Factors:
         if self.model is Model.RELATIVE:
             residual, for_a, for_b = group.pose_residual(start, end, self.value)
         elif self.model is Model.TILT:
-            residual, for_b = tilts.linearised(end, self.value)
+            residual, for_b = tilts.linearised(end, self.value, self.root)
             for_a = np.zeros_like(for_b)
         else:
             measure = group.polar_residual if self.model is Model.POLAR else group.point_residual

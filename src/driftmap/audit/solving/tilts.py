@@ -13,20 +13,23 @@ from driftmap.geometry.group import wrapped
 from driftmap.model.arrays import Floats, Ints
 
 UP = np.array([0.0, 0.0, 1.0])
-_CONE = 0.2  # A reading whose pitch has a smaller cosine is compared as docs/api.md says of steep tilts.
+# A reading counts as vertical (see docs/api.md) if its pitch's cosine is under this, and so many sigmas.
+_CONE, _SIGMAS = 0.2, 4.0
 
 
-def linearised(poses: Floats, measured: Floats) -> tuple[Floats, Floats]:
-    """The residuals and Jacobians. A steep reading counts as a level one from a sensor that is so turned."""
+def linearised(poses: Floats, measured: Floats, roots: Floats) -> tuple[Floats, Floats]:
+    """The residuals and Jacobians. A vertical reading counts as a level one from a sensor so turned."""
     residuals, slopes = _by_euler_angles(poses, measured)
-    if len(steep := np.flatnonzero(np.abs(np.cos(measured[:, 1])) < _CONE)):
-        mount, gains = Rotation.from_euler("xy", measured[steep]), np.array([1 / _CONE, 1.0])
+    rims = np.minimum(_CONE, _SIGMAS / np.hypot(roots[:, 0, 1], roots[:, 1, 1]))
+    if len(steep := np.flatnonzero(np.abs(np.cos(measured[:, 1])) < rims)):
+        mount = Rotation.from_euler("xy", measured[steep])
+        gains = np.column_stack([1 / rims[steep], np.ones(len(steep))])
         sensors = np.hstack(
             [poses[steep, :3], (Rotation.from_quat(poses[steep, 3:]) * mount.inv()).as_quat()]
         )
         angles, rates = _by_euler_angles(sensors, np.zeros(2))
         residuals[steep] = gains * angles
-        slopes[steep, :, 3:] = gains[:, None] * rates[..., 3:] @ mount.as_matrix()
+        slopes[steep, :, 3:] = gains[..., None] * rates[..., 3:] @ mount.as_matrix()
     return residuals, slopes
 
 

@@ -118,7 +118,8 @@ class Graph:
                 jacobian[chosen] = np.concatenate([for_a, for_b], axis=-1)
             elif model == Model.TILT:
                 turn = group.rotation(b).mT @ group.rotation(a)
-                residual[chosen, :2], for_b, _ = tilt_residual(turn[..., 2], measured[:, :2])
+                weights = self.factors["root"][rows[chosen], :, 1]
+                residual[chosen, :2], for_b, _ = tilt_residual(turn[..., 2], measured[:, :2], weights)
                 jacobian[chosen, :2, dim:dof], jacobian[chosen, :2, dof + dim :] = -for_b @ turn, for_b
             else:
                 compare = group.polar_residual if model == Model.POLAR else group.point_residual

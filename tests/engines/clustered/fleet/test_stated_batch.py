@@ -15,12 +15,20 @@ from tests.engines.clustered.fleet.test_tilts import GROUP, tilted, with_prior
 from tests.engines.clustered.fleet.test_whereabouts import prior_at, surveys_at
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a steep roll counts for less than it states")
 def test_a_drive_at_86_degrees_is_at_the_batch_over_its_rolls_and_pitches(monkeypatch):
     monkeypatch.setattr(tilts, "_CONE", 0.0)
     start = GROUP.exp(np.array([0, 0, 0, 0, -1.5, 0]))
     [finding] = Table({0: with_prior(tilted(drive(3, 600), start), start)}).rest().findings()
     assert finding.near, finding.distance
+
+
+@pytest.mark.parametrize(("pitch", "sigma"), [(1.37, 0.01), (1.45, 0.01), (-1.5, 0.01), (1.555, 0.002)])
+def test_nor_is_a_steep_drive_tighter_than_that_batch(monkeypatch, pitch, sigma):
+    monkeypatch.setattr(tilts, "_CONE", 0.0)
+    start = GROUP.exp(np.array([0, 0, 0, 0, pitch, 0]))
+    log = with_prior(tilted(drive(3, 400), start, 10, (sigma, sigma)), start)
+    [finding] = Table({0: log}).rest().findings()
+    assert finding.worst_m < 0.001 and 1 <= finding.smallest_ratio < 1.1
 
 
 def test_the_newest_pose_is_no_tighter_than_the_batch_once_a_peers_surveys_refute_its_prior():

@@ -39,7 +39,7 @@ class Readings:
         turns = motion.rotations_of(motion.reckon(chain.steps.values)[places])
         ups = times(turns, up_of(tilts.values))
         axes = level_axes(ups[np.linalg.norm(ups - np.median(ups, axis=0), axis=1).argmin()])
-        residuals, _, for_up = tilt_residual(axes[:, 2] @ turns, tilts.values)
+        residuals, _, for_up = tilt_residual(axes[:, 2] @ turns, tilts.values, tilts.roots[..., 1])
         back = np.linalg.pinv(for_up @ turns.mT @ axes[:, :2])
         noises = back @ _inverse(tilts.roots.mT @ tilts.roots + np.eye(2) / _ANY_RAD**2) @ back.mT
         steps = (np.einsum("nii->ni", chain.steps.roots)[:, 3:5] ** -2).max(axis=1)

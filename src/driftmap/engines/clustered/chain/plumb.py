@@ -26,7 +26,7 @@ def among_sightings(chain: Chain, rotations: Floats, up: Floats, seen: Floats) -
     """The sightings' rows with the tilts' among them in order of pose, and each one's place and track."""
     tilts, length = chain.tilts, np.linalg.norm(up)
     places = chain.poses.searchsorted(tilts.poses)
-    residual, for_turn, for_up = tilt_residual(up @ rotations[places], tilts.values)
+    residual, for_turn, for_up = tilt_residual(up @ rotations[places], tilts.values, tilts.roots[..., 1])
     rows = np.zeros((len(tilts), *seen.shape[1:]))
     rows[:, :2, 3:] = tilts.roots @ np.concatenate(
         [for_turn, for_up @ rotations[places].mT, residual[..., None]], axis=2
