@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.issuing import witness
 from driftmap.model.measurements import Odometry
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, drive, later, new_id_is_unused  # noqa: F401
@@ -32,7 +33,8 @@ def test_holders_know_one_step_of_a_dead_robots_new_drive_by_its_time(kind, t):
     table.run_until(70.0)
     assert table.included(2)[0] == [[0, len(table.logs[0]) - 1]]
     table.kill(0)
-    table.reboot(1)  # So that it remembers no old marks.
+    notes = table.hosts[1].disk.notes()
+    table.reboot(1, {key: notes[key] for key in notes if not key.startswith(witness.NOTE)})
     table.heal()
     swap.assert_first_drive_stands(1, 2, 3)
     assert [table.status(robot).engine.get("outcasts") for robot in (1, 2, 3)] == [1, 1, 1]
@@ -53,12 +55,14 @@ def test_a_drive_whose_time_runs_on_from_the_copy_is_unconfirmed_until_the_next_
     assert table.rename(0, NEW_ID).first == swap.kept
 
 
-def dead_after(kind, poses):
+def dead_after(kind, poses, reboots=()):
     """A drive whose time runs on, among strangers."""
     swap = Swap(kind, "running", strangers=True, poses=700 if kind == "summed" else 1200)
     table = swap.table
     table.heal()
     table.partition([0, 2, 3])
+    for robot in reboots:
+        table.reboot(robot)
     onward(swap, poses, swap.first[swap.kept - 1].t)
     table.run_for(30.0)
     assert table.included(2)[0] == [[0, len(table.logs[0]) - 1]]
@@ -70,6 +74,13 @@ def dead_after(kind, poses):
 @pytest.mark.parametrize(("kind", "poses"), [("summed", 280), ("summed", 500), ("raw", 700)])
 def test_holders_tell_it_from_the_first_without_the_robot_once_it_has_passed_a_milestone(kind, poses):
     swap = dead_after(kind, poses)
+    swap.assert_first_drive_stands(1, 2, 3)
+    assert (swap.table.total("outcasts"), swap.table.total("unconfirmed")) == (3, 0)
+
+
+@pytest.mark.parametrize(("kind", "poses"), [("summed", 280), ("raw", 700)])
+def test_so_they_do_if_every_old_neighbour_has_restarted(kind, poses):
+    swap = dead_after(kind, poses, reboots=(1, 2, 3))
     swap.assert_first_drive_stands(1, 2, 3)
     assert (swap.table.total("outcasts"), swap.table.total("unconfirmed")) == (3, 0)
 
