@@ -141,6 +141,9 @@ class Believed(Standing, Protocol):
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         """Which of that robot's measurements the shared records that are in use account for."""
 
+    def is_pinned(self, robot: int, seq: int) -> bool:
+        """Whether that closure is flooded as measured, with both its pins."""
+
     @property
     def lives(self) -> Mapping[int, int]:
         """By robot, the life that it last said it was in. One in a new life may have lost its notes."""

@@ -103,6 +103,9 @@ class Bench:
     def has_raw(self, robot, seqs):
         return np.array([(robot, seq) in self.promoted for seq in seqs.tolist()], bool)
 
+    def is_pinned(self, robot, seq):
+        return (robot, seq) in self.promoted
+
     def setbacks(self, robot):
         return next(self._looks)  # A test may take out a term at any time.
 

@@ -8,7 +8,7 @@ from driftmap.model.measurements import Closure
 from tests.engines.clustered.fleet.test_late_pins import PINS, SHARP, rough_convoy
 
 
-def parted_while_agreeing(owner):
+def parted_while_agreeing(owner, third_after_s=None):
     """Robot 2 goes out of range just as its tight closures with robot 0 have been answered."""
     table, noise = rough_convoy(0), {"value": [0, 0, 0], "sigma": SHARP}
 
@@ -23,6 +23,9 @@ def parted_while_agreeing(owner):
     table.isolate(2)
     for letter in answers:
         table.engine(owner).read(letter)
+    if third_after_s is not None:
+        table.run_for(third_after_s)
+        table.isolate(1)
     table.run_for(15.0)
     return table.rest()
 
@@ -38,3 +41,9 @@ def test_a_third_robots_poses_do_without_it_until_it_is_in_use(owner):
     table.heal()
     table.run_for(5.0)
     table.rest().assert_exact(0.005, 5e-4)
+
+
+@pytest.mark.parametrize("owner", [0, 2])
+@pytest.mark.parametrize("after_s", [1.3, 4.0])
+def test_so_they_do_if_that_robot_is_then_cut_off_from_both_ends(owner, after_s):
+    parted_while_agreeing(owner, after_s).assert_right()

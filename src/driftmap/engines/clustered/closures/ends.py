@@ -141,9 +141,9 @@ class Run:
             links[place + 1] = links[place + 1] @ links[place]
         self.rows = np.delete(self.rows, places)
 
-    def cavities(self) -> Cavities:
+    def cavities(self, without: Bools | np.bool_ = np.False_) -> Cavities:
         rows, dim = self.rows, self._group.dim
-        pulls = rows["heard"] & ~rows["idle"]
+        pulls = rows["heard"] & ~rows["idle"] & ~without
         means, roots, moves = cavities.drifts(*numbers_of(rows), pulls, rows["peer"].copy())
         moves = np.abs(moves[..., 0])
         moves[:, dim:] *= _TOLERANCE_M / _TOLERANCE_RAD

@@ -15,7 +15,7 @@ from driftmap.engines.clustered.closures.ends import (
     numbers_of,
     turns_of,
 )
-from driftmap.engines.clustered.contract import Standing
+from driftmap.engines.clustered.contract import Believed, Standing
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Evidence
@@ -37,6 +37,16 @@ def standing(robot: int, rows: Rows, believed: Standing) -> tuple[Bools, Bools]:
         terms[at] = believed.includes(owner, rows["seq"][at])
         raw[at] = believed.has_raw(owner, rows["seq"][at])
     return terms | (raw & ~rows["idle"]), terms
+
+
+def are_unshared(robot: int, rows: Rows, believed: Believed, at_rest: Evidence | None) -> Bools:
+    """Which ends pull in cavities, though nothing that has been shared lets a belief use their closures."""
+    unshared = rows["heard"] & ~rows["idle"] & ~standing(robot, rows, believed)[1]
+    if at_rest and unshared.any():
+        unshared &= are_unused(robot, at_rest, rows)
+    owners, seqs = np.where(rows["owned"], robot, rows["peer"])[unshared], rows["seq"][unshared]
+    unshared[unshared] = [not pinned for pinned in map(believed.is_pinned, owners.tolist(), seqs.tolist())]
+    return unshared
 
 
 def are_unused(robot: int, evidence: Evidence, rows: Rows) -> Bools:

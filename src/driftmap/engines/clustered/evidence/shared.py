@@ -148,6 +148,9 @@ class Shared:
     def has_raw(self, robot: int, seqs: Ints) -> Bools:
         return within(self._raw.ranges(robot), seqs)
 
+    def is_pinned(self, robot: int, seq: int) -> bool:
+        return self._raw.is_pinned(robot, seq)
+
     def setbacks(self, robot: int) -> int:
         own = self._delivery.forgotten if robot == self._robot else 0
         return self._holdings.setbacks + self._raw.terms_gone[robot] + own
