@@ -6,7 +6,6 @@ import numpy as np
 
 from driftmap.engines.clustered.closures import ends
 from driftmap.engines.clustered.engine import DIMENSION_NOTE
-from driftmap.engines.clustered.issuing import uncounted
 from driftmap.geometry import GROUPS
 
 _NOTE = b"ce"
@@ -30,5 +29,4 @@ def converted(notes: Mapping[bytes, bytes]) -> dict[bytes, bytes | None]:
             new[name] = old[name]
         new["vectors"][:, :_VECTORS] = old["vectors"]
         change[ends.NOTE + key.removeprefix(_NOTE)] = new.tobytes()
-        change[uncounted.NOTE] = b"1"
     return change

@@ -79,3 +79,19 @@ def test_a_robot_that_then_loses_its_notes_knows_that_it_lacks_old_closures_forc
         fleet.heal()
         fleet.run_for(5.0)
         upgrade.assert_whole(fleet)
+
+
+@pytest.mark.parametrize("upgrade", [2], indirect=True)
+@pytest.mark.parametrize(("robot", "away"), [(0, 2), (1, 0)])
+def test_one_that_had_lost_them_before_is_unsure_until_it_has_met_its_old_peers(upgrade, robot, away):
+    """No old sum says whose path a closure pulled at."""
+    disk = upgrade.disks[robot]
+    disk.write_notes(dict.fromkeys(disk.notes()))
+    fleet = upgrade.start(ROBOTS)
+    fleet.isolate(away)
+    fleet.run_for(20.0)
+    assert [x for x in ROBOTS if not fleet.status(x).settled] == [robot]
+    assert (fleet.status(robot).state, fleet.status(robot).engine["unmet_old_peers"]) == ("stalled", 1)
+    fleet.heal()
+    fleet.run_for(5.0)
+    upgrade.assert_whole(fleet)

@@ -59,6 +59,11 @@ class Backlog:
         self._last_measured = -1
         self._stopped_t: float | None = None  # What its peers' newest time was when it joined them.
 
+    @property
+    def has_forgotten(self) -> bool:
+        """It has lost notes, and has not met every robot since."""
+        return self._has_forgotten
+
     def measured(self, batch: Sequence[Measurement]) -> None:
         self._times += [(m.t, m.seq) for m in batch[::-_EVERY]]
         self._last_measured = batch[-1].seq if batch else self._last_measured

@@ -1,7 +1,8 @@
 """How many of each peer's closures pulled at a robot's path in the sums of releases 0.3 and 0.4.
 
 Those sums have no `tallies`. So a robot that still has its old notes publishes the counts, once, and a later
-life without those notes learns from them that its poses lack forces.
+life without those notes learns from them that its poses lack forces. One that had lost them before can't
+tell which peers' closures named it, so it is unsure until it has met them all.
 """
 
 from collections import defaultdict
@@ -11,8 +12,6 @@ import numpy as np
 
 from driftmap.engines.clustered.contract import Draft, Standing, Subject
 from driftmap.engines.clustered.wire import bits
-
-NOTE = b"has uncounted closures"
 
 
 def draft_of(answered: Set[tuple[int, int]], believed: Standing) -> Draft:
