@@ -39,6 +39,11 @@ class OwnRecords:
         revision = self._signed(topic, max(known, least_revision << TAG_BITS))
         return self._issue(Record(self._robot, topic, first, last, revision, body))
 
+    def repeat(self, topic: int, span: int) -> Change:
+        """So that peers hear it anew."""
+        (record,) = self.overlapping(topic, span, span)
+        return self._issue(replace(record, revision=self._signed(topic, record.revision + 1)))
+
     def hear(self, change: Change, logged: int) -> Change:
         """Takes in what the exchange holds in this robot's name. Its log ends at that seq."""
         net = NetChange()

@@ -17,7 +17,10 @@ from driftmap.model.messages import Change, Letter
 from driftmap.system.history import HISTORY, Appender, History
 
 NOTE = HISTORY + b"marks/"
-_LIFE, _MARK = Struct(">qq"), Struct(">qH")  # The rest of a key: a robot and its life, a seq and its checksum.
+_LIFE, _MARK = (
+    Struct(">qq"),
+    Struct(">qH"),
+)  # The rest of a key: a robot and its life, a seq and its checksum.
 _NEAR_HOPS = 1  # So that what it keeps does not grow with the fleet.
 
 

@@ -1,0 +1,29 @@
+"""When a parked robot must be heard of again.
+
+An owner unseals retired path without waiting for robots that have been silent since before it was driven:
+see `sums/unsealing.py`. So one that gets raw path from a courier gives that courier a word to take back.
+"""
+
+from collections.abc import Container
+from math import inf
+
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.sums.unsealing import ROUND_S
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.geometry import GROUPS
+from driftmap.model.messages import Change
+
+_PIECE_TOPICS = {topic_of(Subject.PIECE, dim) for dim in GROUPS}
+
+
+class Presence:
+    def __init__(self) -> None:
+        self.spoke_s = inf  # When this life last published its name or its state.
+        self._owners: set[int] = set()  # Of the raw path that has come since the last step.
+
+    def hear(self, change: Change) -> None:
+        self._owners.update(x.owner for x in change.added if x.body and x.topic in _PIECE_TOPICS)
+
+    def must_speak(self, now_s: float, reach: Container[int]) -> bool:
+        owners, self._owners = self._owners, set()
+        return now_s >= self.spoke_s + ROUND_S and any(owner not in reach for owner in owners)
