@@ -2,9 +2,9 @@
 
 An owner unseals retired path without waiting for robots that have been silent since before it was driven:
 see `sums/unsealing.py`. So one that gets raw path from a courier gives that courier a word to take back.
+It can't tell a courier from a relay, since an owner seems to be in reach for a while after it has gone.
 """
 
-from collections.abc import Container
 from math import inf
 
 from driftmap.engines.clustered.contract import Subject
@@ -19,11 +19,11 @@ _PIECE_TOPICS = {topic_of(Subject.PIECE, dim) for dim in GROUPS}
 class Presence:
     def __init__(self) -> None:
         self.spoke_s = inf  # When this life last published its name or its state.
-        self._owners: set[int] = set()  # Of the raw path that has come since the last step.
+        self._has_new_path = False  # Since the last step.
 
     def hear(self, change: Change) -> None:
-        self._owners.update(x.owner for x in change.added if x.body and x.topic in _PIECE_TOPICS)
+        self._has_new_path |= any(x.body and x.topic in _PIECE_TOPICS for x in change.added)
 
-    def must_speak(self, now_s: float, reach: Container[int]) -> bool:
-        owners, self._owners = self._owners, set()
-        return now_s >= self.spoke_s + ROUND_S and any(owner not in reach for owner in owners)
+    def must_speak(self, now_s: float) -> bool:
+        has_new_path, self._has_new_path = self._has_new_path, False
+        return has_new_path and now_s >= self.spoke_s + ROUND_S

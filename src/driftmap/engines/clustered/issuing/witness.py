@@ -20,7 +20,8 @@ NOTE = HISTORY + b"marks/"
 _LIFE, _MARK = (
     Struct(">qq"),
     Struct(">qH"),
-)  # The rest of a key: a robot and its life, a seq and its checksum.
+)  # In a key: a robot and its life, a seq and its checksum.
+_FLOODED = b"1"  # Or else the note is the state that was confided.
 _NEAR_HOPS = 1  # So that what it keeps does not grow with the fleet.
 
 
@@ -31,7 +32,7 @@ class Witness:
 
     def read(self, letter: Letter) -> None:
         said = Testimony.from_bytes(letter.body)
-        self._note(said.robot, said.life, said.state)
+        self._note(said.robot, said.life, said.state, said.state)
 
     def hear(self, change: Change, hops: Mapping[int, int]) -> None:
         """A change in other robots' records."""
@@ -41,12 +42,12 @@ class Witness:
         for record in (*change.removed, *change.added):
             is_near = hops.get(record.owner, _NEAR_HOPS + 1) <= _NEAR_HOPS
             if is_near and record.topic == STATE_TOPIC and record.first != LIFE_SPAN:
-                self._note(record.owner, life_of(record.first), record.body)
+                self._note(record.owner, life_of(record.first), record.body, _FLOODED)
 
-    def _note(self, robot: int, life: int, state: bytes) -> None:
+    def _note(self, robot: int, life: int, state: bytes, note: bytes) -> None:
         for mark in State.from_bytes(state).marks.items():
             if not self._marks.note(key := NOTE + _LIFE.pack(robot, life) + _MARK.pack(*mark)):
-                self._marks.put(key, b"1")
+                self._marks.put(key, note)
 
     def take_notes(self) -> dict[bytes, bytes | None]:
         return self._marks.take_notes()
@@ -56,10 +57,12 @@ class Witness:
         returns, self._returns = self._returns, []
         for robot, first in returns:
             if first.parent is not None and first.inherited is not None:
-                keys = self._marks.note_keys(NOTE + _LIFE.pack(robot, first.parent))
+                keys = self._marks.note_keys(prefix := NOTE + _LIFE.pack(robot, first.parent))
                 known = (_MARK.unpack(key[-_MARK.size :]) for key in keys)
                 later = [mark for mark in known if mark[0] > first.inherited]
                 common = [mark for mark in later if not mark[0] % MILESTONE]
                 for seq, checksum in sorted({*later[:1], *common[:1]}):
                     span = ~name_of(robot, first.parent + seq)
-                    yield span, Testimony(robot, first.parent, (seq, checksum)).to_bytes()
+                    note = self._marks.note(prefix + _MARK.pack(seq, checksum))
+                    state = note if note and note != _FLOODED else b""
+                    yield span, Testimony(robot, first.parent, (seq, checksum), state).to_bytes()
