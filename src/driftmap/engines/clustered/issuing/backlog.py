@@ -61,8 +61,8 @@ class Backlog:
 
     @property
     def has_forgotten(self) -> bool:
-        """It has lost notes, and has not met every robot since."""
-        return self._has_forgotten
+        """Its notes are known to lack something of an earlier life."""
+        return self._is_belied
 
     def measured(self, batch: Sequence[Measurement]) -> None:
         self._times += [(m.t, m.seq) for m in batch[::-_EVERY]]

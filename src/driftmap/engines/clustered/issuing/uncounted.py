@@ -6,12 +6,38 @@ tell which peers' closures named it, so it is unsure until it has met them all.
 """
 
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Mapping, Set
 
+import msgspec
 import numpy as np
 
 from driftmap.engines.clustered.contract import Draft, Standing, Subject
 from driftmap.engines.clustered.wire import bits
+
+_NOTE = b"unmet old peers"
+
+
+class OldPeers:
+    """The upgraded robots that one which has lost its notes uncounted has yet to meet."""
+
+    def __init__(self, notes: Mapping[bytes, bytes]) -> None:
+        self._is_listed = _NOTE in notes
+        self.unmet = self._noted = msgspec.json.decode(notes.get(_NOTE, b"[]"), type=frozenset[int])
+
+    def suspect(self, peers: Set[int]) -> None:
+        if not self._is_listed:
+            self.unmet, self._is_listed = frozenset(peers), True
+
+    def meet(self, peers: Set[int]) -> bool:
+        """Returns whether any was unmet."""
+        before, self.unmet = self.unmet, self.unmet.difference(peers)
+        return before != self.unmet
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        before, self._noted = self._noted, self.unmet
+        if before == self.unmet:
+            return {}
+        return {_NOTE: msgspec.json.encode(sorted(self.unmet)) if self.unmet else None}
 
 
 def draft_of(answered: Set[tuple[int, int]], believed: Standing) -> Draft:
