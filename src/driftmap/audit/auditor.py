@@ -16,9 +16,9 @@ from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, false_redirects, faults_of, lasts_of, redirected
 from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
-from driftmap.audit.solving.calibration import Loads, errors_of, loads_of
+from driftmap.audit.solving.calibration import Gaps, Loads, errors_of, loads_of
 from driftmap.audit.solving.normal import UnsolvableError
-from driftmap.audit.solving.problem import MINE, pooled, pose_named, used_of
+from driftmap.audit.solving.problem import MINE, UNKNOWN, pooled, pose_named, used_of
 from driftmap.audit.solving.solution import SOLVED_M, Solution
 from driftmap.audit.streamed.abstract import abstracts, body_of, frames_in, pose_ids_in, whole
 from driftmap.audit.streamed.condense import own_problem
@@ -29,7 +29,7 @@ from driftmap.audit.streamed.requests import Dating, Outlining, Repeating
 from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.streamed.solver import Streamer
 from driftmap.audit.suspects import Suspects, suspects_in
-from driftmap.audit.tables import ANCHORS, BULK, OUTLINED, TO_PEERS, Kind, Log, Table, read_log
+from driftmap.audit.tables import ANCHORS, BULK, OUTLINED, SIGHTINGS, TO_PEERS, Kind, Log, Table, read_log
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence
@@ -42,6 +42,7 @@ _SECOND_STARTS = 2  # How often one evidence is solved again, from answers that 
 _PLAIN_WORK = 15  # What a measurement costs in the plain solve, on one core, against a streamed one on many.
 _WORTH_FORKING = 100_000  # Estimates in all the answers at hand.
 _KEPT_PRIORS = 1000  # A streamed solve keeps the poses of so many, for protection levels.
+_FEWEST_GAPS, _MOST_GAPS = 3, 40
 _NO_IDS = np.empty(0, dtype=np.int64)
 
 T = TypeVar("T")
@@ -222,8 +223,8 @@ class Auditor:
             at = np.r_[MINE, poses, variables.landmarks(own.variables.landmark_ids)]
             return solution.triangle.columns[at].ravel(), loads_of(own, solution.state[at])
 
-        robots = map(loads, self.whole_logs(evidence))
-        solution.errors, solution.explained = errors_of(solution.triangle, robots, solution.fit)
+        robots, gaps = map(loads, logs := self.whole_logs(evidence)), _gaps(logs, evidence, solution)
+        solution.errors, solution.explained = errors_of(solution.triangle, robots, solution.fit, gaps)
 
     def suspects(self, evidence: Evidence, solution: Solution) -> Suspects:
         """`solution` is the evidence's."""
@@ -328,6 +329,23 @@ class Auditor:
             return _Solved(streamer.solve(self._logs_of(hints[-1].evidence), hints, wanted), wanted=wanted)
         except UnsolvableError:
             return _Solved(None, wanted=wanted)
+
+
+def _gaps(logs: Sequence[Log], evidence: Evidence, solution: Solution) -> Gaps | None:
+    """Of some tags in the mine's frame. None if they are so few that they may have moved in any pattern."""
+    named, dim = replace(evidence, anonymous=evidence.anonymous[:0]), solution.group.dim
+    uses = ((used_of(x, named), used_of(x, evidence)) for x in logs if x.robot in evidence.anonymous[:, 0])
+    ids = [
+        np.column_stack([x[kind].target, y[kind].target]) for x, y in uses for kind in SIGHTINGS if kind in x
+    ]
+    pairs = np.unique(np.vstack([np.empty((0, 2), np.int64), *(x[x[:, 1] < 0] for x in ids)]), axis=0)
+    pairs = solution.variables.landmarks(pairs[:: 1 + len(pairs) // _MOST_GAPS].ravel()).reshape(-1, 2)
+    pairs = pairs[(pairs != UNKNOWN).all(axis=1)]
+    pairs = pairs[solution.ties.tied(pairs.ravel(), MINE).reshape(-1, 2).all(axis=1)]
+    if len(np.unique(pairs[:, 0])) < _FEWEST_GAPS:
+        return None
+    columns = solution.triangle.columns[pairs, :dim].mT.reshape(-1, 2)
+    return Gaps(columns, np.diff(solution.state[pairs, :dim], axis=1).ravel())
 
 
 def differences_in(repeats: Sequence[Repeat]) -> list[str | None]:

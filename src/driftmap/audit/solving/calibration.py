@@ -18,7 +18,7 @@ from driftmap.audit.solving import tilts
 from driftmap.audit.solving.normal import Factoriser, Normal, Triangle, UnsolvableError, columns_of
 from driftmap.audit.solving.problem import Factors, Model, Problem
 from driftmap.audit.tables import BULK, SIGHTINGS, Kind
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Floats, Ints
 
 # An uncalibrated sensor's sigmas: of a scale, of a step's turn in its own sigmas, and of a lag in poses.
 _SCALE, _TURN, _LAG = 0.02, 0.4, 1.0
@@ -27,6 +27,7 @@ _SPREADS = 0.1, 0.35, 1.0  # Over those.
 _PRICE = 6.0  # In χ², of anything but a sound sensor.
 _RARER = 2.0  # Besides, for a camera's scale. A lone robot's log fits that just as well as its wheels'.
 _RULED_OUT = 12.0  # In χ², of the noise that the steps' jitter suggests.
+_CLOSED = 0.01  # Of the gaps' χ².
 _SAMPLES, _NOISES = 16, 64  # Of θ, and of noise that is not stated.
 _VARIANCES = 2.0 ** np.arange(12)  # Of the steps, over the stated.
 _RIDGE = 1e-4  # It holds whatever a robot's own steps and sightings leave free.
@@ -39,6 +40,14 @@ class Loads:
     forces: Floats  # By row: Jᵀ S, and then any samples of the noise that its steps don't state.
     information: Floats  # Of θ, while the rows' variables are held.
     scores: Floats
+
+
+@dataclass(frozen=True)
+class Gaps:
+    """From tags to the places of their anonymous tracks, by coordinate."""
+
+    columns: Ints  # Of the triangle: the tag's, and the track's.
+    lengths_m: Floats
 
 
 def loads_of(problem: Problem, state: Floats) -> Loads:
@@ -61,7 +70,7 @@ def loads_of(problem: Problem, state: Floats) -> Loads:
 
 
 def errors_of(
-    triangle: Triangle, robots: Iterable[tuple[np.ndarray, Loads]], fit: float
+    triangle: Triangle, robots: Iterable[tuple[np.ndarray, Loads]], fit: float, gaps: Gaps | None = None
 ) -> tuple[Floats, float]:
     """D, by variable and coordinate, and the χ² that θ explains.
 
@@ -82,7 +91,21 @@ def errors_of(
 
     pulls = sparse.hstack(parts, format="csc")
     given = [pulls.T @ solved(pulls[:, [n]].toarray().ravel()) for n in range(pulls.shape[1])]
-    errors, gain = _estimated((block_diag(*held) - given) / noise, np.concatenate(scores) / noise, len(parts))
+    information, score = block_diag(*held) - given, np.concatenate(scores)
+    errors, gain = _estimated(information / noise, score / noise, len(parts))
+    if gaps:  # They count if θ closes them all, which it doesn't if tags have moved.
+        of_gaps = np.zeros((len(gaps.columns), size + 1))
+        np.put_along_axis(of_gaps, gaps.columns, np.array([-1.0, 1.0]), axis=1)
+        swayed = np.array([solved(row) for row in of_gaps[:, :-1]])
+        slopes, weights = swayed @ pulls, np.linalg.pinv(swayed @ of_gaps[:, :-1].T)
+        information, score = (
+            information + slopes.T @ weights @ slopes,
+            score + gaps.lengths_m @ weights @ slopes,
+        )
+        closing = _estimated(information / noise, score / noise, len(parts))[0]
+        left = gaps.lengths_m - slopes @ closing[:, 0]
+        if left @ weights @ left < _CLOSED * (gaps.lengths_m @ weights @ gaps.lengths_m):
+            errors = closing
     forces = np.hstack([pulls @ errors, unstated / _NOISES**0.5])
     moves = [np.append(solved(force), 0.0) for n, force in enumerate(forces.T) if force.any() or not n]
     return np.column_stack(moves)[triangle.columns], gain * noise
@@ -90,6 +113,22 @@ def errors_of(
 
 def _estimated(information: Floats, scores: Floats, robots: int) -> tuple[Floats, float]:
     """θ's mean, and then samples of its error, which are scaled to add up to its covariance; and its gain."""
+    errors, gain = _among(information, scores, robots)
+    if gain and robots > 1:  # Peers that agree are hardly off alike. One robot may do, if no other would.
+        rows = np.arange(len(scores)).reshape(robots, -1)
+        blocks = information[rows[:, :, None], rows[:, None]]
+        fits = (
+            scores[rows][:, None] @ np.linalg.solve(blocks + np.eye(rows.shape[1]), scores[rows, None])
+        ).ravel()
+        second, first = np.argsort(fits)[-2:]
+        own, alone = _among(blocks[first], scores[rows[first]], 1)
+        if alone - 2 * np.log(robots) > gain and fits[first] - fits[second] > _RULED_OUT:
+            return np.kron(np.eye(robots)[:, [first]], own), alone
+    return errors, gain
+
+
+def _among(information: Floats, scores: Floats, robots: int) -> tuple[Floats, float]:
+    """The same if each kind of error is the fleet's, or is drawn for every robot."""
     values, axes = np.linalg.eigh((information + information.T) / 2)
     count = len(scores) // robots
     lift = np.hstack([np.tile(np.eye(count), (robots, 1)), np.eye(len(scores))])  # The fleet's come first.
