@@ -15,6 +15,7 @@ from driftmap.model.arrays import Floats
 # by so many radians about the robot's x and y.
 WHEELS, YAW, LAG = 0, -2, -1
 TILT, GYRO = {2: slice(0), 3: slice(1, 3)}, {2: slice(1, -1), 3: slice(3, -1)}  # By dimension.
+STRETCH = 0.02  # The sigma of a scale that wheels and camera share, which no path shows by itself.
 
 
 def likely_errors(group: Group) -> Floats:

@@ -2,10 +2,11 @@
 
 Owners state the part b of η that their own paths show to be error, and that moves the map by Σ b. They can't
 see a stretch that wheels and camera share, nor anything where there are no tags. So each robot with raw path
-has a stretch, a wheel scale and a gyro bias as unknowns, as has the fleet. With O their offsets in the
-claims' coordinates, they move the map by M = Σ Jᵀ Λ O, and have the information Oᵀ Λ O − Oᵀ Λ J M. Their
-spread is chosen by the marginal likelihood, and is nil unless another wins by a price. Odometry that is
-noisier than it says adds samples of what it moves. See journal/calibration.md.
+or with strained sums of its own has a stretch, a wheel scale and a gyro bias as unknowns, as has the fleet.
+
+With O their offsets in the claims' coordinates, they move the map by M = Σ Jᵀ Λ O, and have the information
+Oᵀ Λ O − Oᵀ Λ J M. Their spread is chosen by the marginal likelihood, and is nil unless another wins by a
+price. Odometry that is noisier than it says adds samples of what it moves. See journal/calibration.md.
 """
 
 from collections.abc import Sequence
@@ -17,7 +18,16 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from driftmap.gaussian import tables
-from driftmap.gaussian.calibration import GYRO, TILT, WHEELS, YAW, Calibration, Stretch, likely_errors
+from driftmap.gaussian.calibration import (
+    GYRO,
+    STRETCH,
+    TILT,
+    WHEELS,
+    YAW,
+    Calibration,
+    Stretch,
+    likely_errors,
+)
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
@@ -25,10 +35,13 @@ from driftmap.gaussian.ragged import ints, owners, runs
 from driftmap.gaussian.solution import Marginals, Solution
 from driftmap.gaussian.table import FLAW_COLUMNS, Row
 from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.calibration_trial import testimony
 from driftmap.outliers.gating.noise import overall_scale
+from driftmap.outliers.own_sums import OwnSums
 
-_KINDS, _STRETCH = 3, 0.02  # A stretch, of about this sigma; the wheels' scale; and the gyro's bias.
+_KINDS = 3  # A stretch, the wheels' scale and the gyro's bias.
 _SPREADS = 0.0, 0.125, 0.35, 1.0  # Of the errors, over the likely ones.
+_LONE_SPREAD = 2.8  # One robot may be further off than a fleet is.
 _PRICE = gate(1, 1e-3)  # In χ², for each kind of error that is not nil.
 # Each robot's unknowns cost three solves. Beyond so many slots, the least strained have none.
 _MOST_SLOTS, _FEWEST_ROBOTS, _MOST_ROBOTS = 100_000, 3, 32
@@ -69,7 +82,7 @@ class Correction(NamedTuple):
 
     offsets: Floats  # By coordinate of the factors.
     pulls: Floats  # The same: the η that they state in place of offsets.
-    stretch: float  # Of the tables' lengths.
+    stretches: Floats  # By claim. A factor's is among its offsets too.
     bias: Floats  # By row of the tables.
 
 
@@ -82,8 +95,20 @@ class _Stated(NamedTuple):
     bias: Floats  # And any η that it states in their place.
 
 
+class _Seen(NamedTuple):
+    """What the claims in use say of the unknowns. See `_posterior`."""
+
+    information: Floats
+    scores: Floats
+    kinds: Ints
+    is_shown: bool
+
+
 class Miscalibration:
-    def __init__(self, solution: Solution, stretches: Sequence[Stretch] = ()) -> None:
+    def __init__(
+        self, solution: Solution, stretches: Sequence[Stretch] = (), with_places: bool = False
+    ) -> None:
+        """`with_places`, it goes by the gaps between tags' two places too."""
         lineariser, problem, noise = solution.lineariser, solution.problem, overall_scale(solution)
         starts, columns, entries = lineariser.information
         self._solution, self._used, size = solution, lineariser.used, len(lineariser.used)
@@ -102,37 +127,52 @@ class Miscalibration:
         of_factors = csr_array((entries * self._used[columns], columns, starts), shape=(first, first))
         bias = np.append(of_factors @ stated.known + stated.bias, row_bias) * self._used
         is_length = np.isin(lineariser.rows[:, 0], (Row.LENGTH, Row.SEEN))
-        lengths = np.append(np.zeros(first), lineariser.row_values(solution.point) * is_length * _STRETCH)
-        stretched = [_stretched(solution, flaws, stated, lengths, each) for each in stretches]
+        lengths = np.append(np.zeros(first), lineariser.row_values(solution.point) * is_length * STRETCH)
+        sums = OwnSums(solution, lengths[first:], flaws[:, 0], stretches)
+        stretched = [_stretched(solution, flaws, stated, lengths, sums.authors, each) for each in stretches]
+        bias[first:] += sums.bias.sum(axis=1)
         bias += sum(self._pull(each[:, :1])[:, 0] for each in stretched)
         force = solution.point.force * self._used + bias
 
-        # Only the first unknown, the fleet's stretch, has any offsets in the tables.
-        most = _MOST_SLOTS // self._jacobian.shape[1]
-        offsets, kinds, robots = _unknowns(stated, of_factors, force[:first], most)
+        # Only stretches have offsets in the tables: the fleet's, which is first, and the suspects'.
+        most = int(np.clip(_MOST_SLOTS // self._jacobian.shape[1], _FEWEST_ROBOTS, _MOST_ROBOTS))
+        suspects = sums.suspects()[:most]
+        offsets, kinds, robots = _unknowns(stated, of_factors, force[:first], most, suspects)
         pulls, of_tables = of_factors @ offsets, self._pull(lengths[:, None])[:, 0]
         loads = np.column_stack([self._jacobian[:first].T @ pulls, self._jacobian.T @ bias])
         loads[:, 0] += self._jacobian.T @ of_tables
+        at, weights, strains = _KINDS * (1 + np.arange(len(suspects))), bias[:0], bias[:0]
+        if len(suspects):
+            of_sums, weights, strains = sums.stretched(suspects)
+            loads[:, at] += self._jacobian[first:].T @ of_sums
         moves = solution.sigma.times(loads)
         information = offsets.T @ pulls - (loads.T @ moves)[:-1, :-1]
         scores = (self._jacobian.T @ force @ moves)[:-1] - force[:first] @ offsets
         information[0, 0] += lengths @ of_tables
         scores[0] -= lengths @ force
-        means, root = _posterior(information / noise, scores / noise, kinds, bool(bias.any()))
-        self.correction = Correction(
-            stated.known + offsets @ means, stated.bias, means[0] * _STRETCH, flaws[:, 0]
-        )
+        for pair in (at, at), (0 * at, at), (at, 0 * at):
+            information[pair] += weights
+        scores[at] -= strains
+        self._seen = _Seen(information / noise, scores / noise, kinds, bool(bias.any()))
+        self._stated, self._offsets, self._row_bias = stated, offsets, flaws[:, 0]
+        self._slopes, self._noise, self._authors = moves, noise, sums.authors
+        self._summed_at = dict(zip(suspects.tolist(), at.tolist(), strict=True))
+        means, root = (with_places and self._tried(ints(()))) or _posterior(*self._seen)
+        self.correction = self._correction(means)
+        self._means, self._robots = means, robots
         self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
         self.is_unvouched = bool(
             (np.abs(means) > _leeway(problem, robots)).any()
         )  # Beyond owners' own doubt.
-        self._stretch = stated.likely[:, 0] / _STRETCH
         # By slot: how far that has moved the solution, and then a root of the covariance of that.
         self.moves = np.column_stack([moves @ np.append(means, 1), moves[:, :-1] @ root])
         self.stated = moves[:, -1].copy()  # The part of the first that rests on owners' words.
         if stretched:  # One robot's stretch may have made another's seem so, so each may also be nil.
-            doubts = np.hstack([each[:, len(stretched) == 1 :] for each in stretched])
-            self.moves = np.hstack([self.moves, solution.sigma.times(self._jacobian.T @ self._pull(doubts))])
+            doubts = [self._pull(each) for each in stretched]
+            for each, of_sums in zip(doubts, sums.bias.T, strict=True):
+                each[first:, 0] += of_sums
+            loads = self._jacobian.T @ np.hstack(doubts)[:, len(doubts) == 1 :]
+            self.moves = np.hstack([self.moves, solution.sigma.times(loads)])
 
     def marginals(self, noise_scale: float) -> Marginals:
         """For a belief that multiplies their sigmas by that scale."""
@@ -143,10 +183,34 @@ class Miscalibration:
             plain.group, plain.pose_count, plain.sigma, columns.compress(is_used, axis=1), self._margin
         )
 
+    def trial(self, anchors: Ints) -> Correction | None:
+        """The correction, if those rejected anchors are true and no tag has two places."""
+        return self._correction(tried[0]) if (tried := self._tried(anchors)) else None
+
     def stretched(self, share: float) -> Correction:
         """The correction, if every path and sighting were that much too long besides."""
-        offsets, pulls, stretch, bias = self.correction
-        return Correction(offsets + share * self._stretch, pulls, stretch + share, bias)
+        return self._correction(self._means + np.eye(1, len(self._means))[0] * share / STRETCH)
+
+    def stretch_of(self, robot: int | None) -> float:
+        """The share by which its path seems too long, besides any that it has published."""
+        own = self._means[_KINDS::_KINDS][self._robots == robot]
+        return float(self._means[0] + own.sum()) * STRETCH
+
+    def _tried(self, anchors: Ints) -> tuple[Floats, Floats] | None:
+        """As `_posterior`. None unless it explains more witnesses than it has unknowns to do so with."""
+        if not (more := testimony(self._solution, anchors, self._slopes, self._noise)):
+            return None
+        information, scores, kinds, is_shown = self._seen
+        means, root = _posterior(information + more.information, scores + more.scores, kinds, is_shown)
+        freedom = round(np.trace(root.T @ more.information @ root))
+        return (means, root) if means.any() and more.witnesses > freedom else None
+
+    def _correction(self, means: Floats) -> Correction:
+        stretches = np.full(len(self._authors), means[0])
+        for robot, n in self._summed_at.items():
+            stretches[self._authors == robot] += means[n]
+        offsets = self._stated.known + self._offsets @ means
+        return Correction(offsets, self._stated.bias, stretches * STRETCH, self._row_bias)
 
     @cached_property
     def samples(self) -> Floats:
@@ -181,9 +245,9 @@ class Miscalibration:
 
 
 def _stretched(
-    solution: Solution, flaws: Floats, stated: _Stated, lengths: Floats, stretch: Stretch
+    solution: Solution, flaws: Floats, stated: _Stated, lengths: Floats, authors: Ints, stretch: Stretch
 ) -> Floats:
-    """Its offsets, and then a root of their covariance.
+    """Its offsets, but for those in its own sums, and then a root of their covariance.
 
     A row says how much of it is from robots that are sure of an error, as this one is. If there are others,
     its own part is known only for each table as a whole, and may vary from place to place.
@@ -195,6 +259,7 @@ def _stretched(
         np.array([stretch.parts.get(x.name, 0.0) for x in problem.claims]),
     )
     all_held, all_sure = (np.bincount(claim_of, np.abs(x), len(parts)) for x in (held, sure))
+    parts[authors == stretch.robot] = 0
     own = np.minimum(parts * all_held / np.where(all_sure > 0, all_sure, np.inf), 1)[claim_of]
     mean, sigma, total = (
         np.bincount(lineariser.row_of + 1, x, len(lineariser.rows) + 1)[1:]
@@ -211,24 +276,23 @@ def _stretched(
         -1, 1
     )
     offsets[:first, 0] = stated.likely[:, 0] * (stated.robot == stretch.robot)
-    return offsets * stretch.share / _STRETCH
+    return offsets * stretch.share / STRETCH
 
 
-def _unknowns(stated: _Stated, information: csr_array, force: Floats, most: int) -> tuple[Floats, Ints, Ints]:
-    """Their offsets in the factors, their kinds, and their robots. The fleet's come first."""
+def _unknowns(
+    stated: _Stated, information: csr_array, force: Floats, most: int, suspects: Ints
+) -> tuple[Floats, Ints, Ints]:
+    """Their offsets in the factors, kinds and robots. The fleet's come first, and the suspects' next."""
     own, (robots, label) = stated.likely, np.unique(stated.robot, return_inverse=True)
     strain, weight = (
         np.array([np.bincount(label, column, len(robots)) for column in (own * x).T])
         for x in (force[:, None], information @ own)
     )
     order = np.argsort(-(strain**2 / (1 + weight)).sum(axis=0), kind="stable")
-    chosen = order[weight[-1, order] > 0][: np.clip(most, _FEWEST_ROBOTS, _MOST_ROBOTS)]
-    offsets = np.hstack([own, *(own * (label == each)[:, None] for each in chosen.tolist())])
-    return (
-        offsets,
-        np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS),
-        robots[chosen],
-    )
+    raw = robots[order[weight[-1, order] > 0]]
+    chosen = np.append(suspects, raw[~np.isin(raw, suspects)])[:most]
+    offsets = np.hstack([own, *(own * (stated.robot == each)[:, None] for each in chosen.tolist())])
+    return offsets, np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS), chosen
 
 
 def _leeway(problem: Problem, robots: Ints) -> Floats:
@@ -248,15 +312,36 @@ def _posterior(information: Floats, scores: Floats, kinds: Ints, is_shown: bool)
     values, axes = np.linalg.eigh((information + information.T) / 2)
     axes, values = axes[:, values > 0], values[values > 0]  # A score with no information would run away.
     information, scores = (axes * values) @ axes.T, axes @ (scores @ axes)
+    cost, *found = _likeliest(information, scores, kinds, prices)
+    if found[0][_KINDS:].any() and (count := len(kinds) // _KINDS - 1) > 1:
+        # Peers that agree are hardly off alike, so one robot may be to blame, if no other would do.
+        gains = (scores**2 / (1 + information.diagonal())).reshape(-1, _KINDS)[1:].max(axis=1)
+        is_free = np.isin(np.arange(len(kinds)) // _KINDS, (0, 1 + gains.argmax()))
+        alone, means, root = _likeliest(
+            information * np.outer(is_free, is_free),
+            scores * is_free,
+            kinds,
+            prices,
+            (*_SPREADS, _LONE_SPREAD),
+        )
+        if alone + 2 * np.log(count) < cost and np.ptp(np.sort(gains)[-2:]) > _PRICE:
+            return means, root * is_free[:, None]
+    return found[0], found[1]
+
+
+def _likeliest(
+    information: Floats, scores: Floats, kinds: Ints, prices: Floats, tried: Sequence[float] = _SPREADS
+) -> tuple[float, Floats, Floats]:
+    """The same, after their cost."""
     spreads, is_changed = np.zeros(2 * _KINDS), np.eye(2 * _KINDS, dtype=bool)
     while True:  # One kind at a time.
-        cases = np.vstack([spreads, *(np.where(is_changed, spread, spreads) for spread in _SPREADS)])
+        cases = np.vstack([spreads, *(np.where(is_changed, spread, spreads) for spread in tried)])
         sigmas = cases[:, kinds]
         scaled = np.eye(len(kinds)) + information * sigmas[:, None] * sigmas[:, :, None]
         means = sigmas * np.linalg.solve(scaled, (sigmas * scores)[..., None])[..., 0]
         costs = np.linalg.slogdet(scaled)[1] - means @ scores + (cases > 0) @ prices
         if not costs[best := np.round(costs, 2).argmin()] < costs[0]:  # Without tags, two kinds tie.
-            return means[0], sigmas[0, :, None] * np.linalg.inv(np.linalg.cholesky(scaled[0])).T
+            return costs[0], means[0], sigmas[0, :, None] * np.linalg.inv(np.linalg.cholesky(scaled[0])).T
         spreads = cases[best]
 
 
@@ -266,7 +351,7 @@ def common_correction(problem: Problem) -> Correction | None:
     if not is_common:
         return None
     stated = _stated(problem, np.zeros(problem.first_row), errors, is_common)
-    return Correction(stated.known, stated.bias, 0.0, flaws[:, 0])
+    return Correction(stated.known, stated.bias, np.zeros(len(problem.claims)), flaws[:, 0])
 
 
 def _admitted(problem: Problem, held: Floats) -> tuple[Floats, dict[int, Floats], bool]:
@@ -352,5 +437,5 @@ def _stated(problem: Problem, d: Floats, errors: dict[int, Floats], is_common: b
     robots, sizes = ints(errors), np.array([*errors.values(), 0 * likely])
     which = np.where(np.isin(robot, robots), robots.searchsorted(robot), -1)
     known = np.einsum("nk,nk->n", offsets, sizes[which])
-    kinds = np.column_stack([stretch * _STRETCH, (offsets * likely)[:, [WHEELS, YAW]]])
+    kinds = np.column_stack([stretch * STRETCH, (offsets * likely)[:, [WHEELS, YAW]]])
     return _Stated(robot, kinds, known, bias)

@@ -90,7 +90,6 @@ def test_a_query_does_not_change_what_that_robot_sends():
     assert fleet.status(0).tag_sizes.keys() == {2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pose is 45 mm from the batch solution")
 def test_means_are_the_batchs_where_a_wrong_tag_size_strains_closures():
     logs = demo(3, seed=1, **{"duration_s": 90, "mine.length_m": 150})
     assert all(each.near for each in Table(logs | {1: too_far(logs[1], 1.02)}).rest().findings())

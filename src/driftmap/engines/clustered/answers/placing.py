@@ -156,13 +156,17 @@ class Placed:
             self._levers(), self._turns, rows["gains"], rows["spread"], self.owners, parted
         )
 
+    def carried(self, moves: Floats) -> Floats:
+        """How far each pose moves with its segment's first variables."""
+        return times(self.slopes(), times(self.parting()[..., : moves.shape[1]], moves)[self.owners])
+
     def stretched(self, share: float) -> Floats:
         """How far each pose moves if its measurements are that much too long, while the variables stay."""
         group, dim, centres = self.group, self.group.dim, self._centres[:, None]
         pins = np.zeros((*self.pins.shape[:2], group.dof))
         pins[..., :dim] = times(group.rotation(self.pins).mT, self.pins[..., :dim] - centres)
         moves = np.hstack([x.reshape(len(centres), -1) for x in (pins, self.points - centres)])
-        shifts = -times(self.slopes(), times(self.parting()[..., : moves.shape[1]], moves)[self.owners])
+        shifts = -self.carried(moves)
         shifts[:, :dim] += self._levers()
         return share * shifts
 

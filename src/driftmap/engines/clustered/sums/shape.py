@@ -25,6 +25,15 @@ _KIND_FIRST, _SEEN = np.array([1, 0, 2, 3, 4]), int(Row.SEEN)
 SAME_PLACE_M, SAME_PLACE_SHARE = 1.0, 0.05  # Of a distance, far beyond what a tunnel drifts.
 
 
+def _author(ranges: Ints) -> int:
+    """The robot with over three quarters of those seqs, or -1."""
+    if not len(ranges):
+        return -1
+    robots, sizes = ranges[:, 0], ranges[:, 2] - ranges[:, 1] + 1
+    middle = robots[sizes.cumsum().searchsorted(sizes.sum() / 2)]
+    return int(middle) if sizes[robots == middle].sum() > 0.75 * sizes.sum() else -1
+
+
 class Shape:
     def __init__(self, share: Share, dim: int, name: tuple[int, ...]) -> None:
         """Its claims' names begin with `name`."""
@@ -65,10 +74,11 @@ class Shape:
 
     def _claims_of(self, parts: list[tuple[Table, Body | None]]) -> list[Claim]:
         account, claims = self.share.account, list[Claim]()
+        author = _author(account.ranges)
         for table, body in parts:
             fit = (0, 0) if claims else (account.misfit, account.redundancy)
             kind = Kind.SUM if body else Kind.AMENDMENT
-            claims.append(Claim((*self.name, len(claims)), kind, None, table, body, *fit))
+            claims.append(Claim((*self.name, len(claims)), kind, None, table, body, *fit, author=author))
         return claims
 
     def _rigid_parts(self) -> list[tuple[Table, Body | None]]:
