@@ -130,3 +130,11 @@ def test_a_raw_piece_with_tilts_is_cut_too(monkeypatch, end):
     table.give(1, [])
     table.run_for(10.0)
     table.rest().assert_exact()
+
+
+@pytest.mark.xfail(strict=True, reason="the guard ignores what the lost path's term says of the last pose")
+def test_a_mild_closure_just_beyond_the_guard_is_used():
+    logs = {robot: located(280, 1 - robot, scale=2, step_m=0.02) for robot in (0, 1)}
+    table = closed(cut_short(Table(logs).rest(), 1, 199), 199, sigma=[0.03, 0.03, 0.006])
+    assert table.status(0).left_out == []
+    assert_exact(table.rest(), 0.01, 0.001)

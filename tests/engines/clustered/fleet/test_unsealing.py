@@ -41,10 +41,7 @@ def test_but_not_while_a_robot_is_away_with_its_records():
     assert_nothing_is_lost(list(moments(table, 2, 0, seed=1)))
 
 
-SEALED_YET_LOST = pytest.mark.xfail(strict=True, reason="a sealed sum can cost a raw step, and a separator")
-
-
-@pytest.mark.parametrize("seed", [pytest.param(2, marks=SEALED_YET_LOST), 3])
+@pytest.mark.parametrize("seed", [2, 3], ids=["a sum has all of a piece but one step", "whole pieces"])
 def test_nor_if_it_is_parked_and_got_them_from_a_courier(seed):
     """Robot 2 is out of reach from before the drive, and has no new measurement to speak of."""
     logs = {x: [replace(m, t=m.t + 30) for m in log] for x, log in demo(2, seed, **LONG).items()}
