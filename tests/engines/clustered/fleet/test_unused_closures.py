@@ -46,4 +46,9 @@ def test_a_third_robots_poses_do_without_it_until_it_is_in_use(owner):
 @pytest.mark.parametrize("owner", [0, 2])
 @pytest.mark.parametrize("after_s", [1.3, 4.0])
 def test_so_they_do_if_that_robot_is_then_cut_off_from_both_ends(owner, after_s):
-    parted_while_agreeing(owner, after_s).assert_right()
+    table = parted_while_agreeing(owner, after_s)
+    table.assert_right()
+    table.reboot(0)
+    table.heal()
+    table.run_for(5.0)
+    table.rest().assert_exact(0.005, 5e-4)

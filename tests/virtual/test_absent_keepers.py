@@ -1,0 +1,26 @@
+"""Seed 9800220: a death takes one keeper of robot 4's ends and cuts off the other. Then robot 4 is wiped."""
+
+import pytest
+
+from driftmap.model.source import LinkEvent
+from driftmap.virtual.trial import Trial
+from tests.virtual.test_search import cases_in
+
+
+@pytest.fixture(scope="module")
+def played():
+    trial = Trial(*cases_in("absent_keepers.json"), "clustered")
+    return trial, trial.run()
+
+
+@pytest.mark.xfail(strict=True, reason="no robot in reach has the forces of two closures on robot 4's poses")
+def test_every_pose_ends_at_the_batch_solution(played):
+    assert played[1].violation is None
+
+
+def test_the_robot_says_what_it_lacks_and_is_right_once_the_peer_is_in_reach(played):
+    fleet, auditor = played[0].fleet, played[0].auditor
+    assert (fleet.status(4).state, fleet.status(4).engine["closures_without_force"]) == ("stalled", 2)
+    fleet.set_link(LinkEvent(fleet.now_s, 0, 1, up=True))
+    fleet.run_for(30.0)
+    assert fleet.status(4).settled and auditor.examine(fleet.snapshot(4)).near
