@@ -50,4 +50,13 @@ The closure may not have come, or lack the absent robot's pin, or have been reje
 Going by what is held would not do: a closure that waits for a pin is held, and one that is still being agreed is not, though its crowd must feel it. So the solve at rest decides. An end whose closure it does without is *idle*,
 and its neighbours' cavities are restated. Any ask or answer from that peer wakes its ends at once, since a term would freeze a force made without them. Both cases are now under 0.3 mrad (`test_unused_closures.py`).
 
-A third robot that is cut off from *both* ends keeps the last cavity that it was told. Its evidence can't say what the other robot has heard since.
+A third robot that was cut off from *both* ends still kept the last cavity that it had been told: 1.3 mrad, and "settled". So a restatement now leaves out the pull of any closure with another robot that no belief can use yet.
+A closure can be used once it has a term, or a record and both pins, or once a solve at rest has used it. The page is then restated again, and a note keeps that duty over a restart.
+Asks and answers still have every pull, so a crowd feels the closures that are being agreed.
+
+| option, not built | why not |
+| --- | --- |
+| restate nothing on such a page | a peer that has left would hold back the pulls of closures that are in use, until the shift ends |
+| the restatement names its closures, and its reader waits for them | it needs two cavities for each end, and a list in each letter |
+
+A contact can still end in the moment between a closure's records and the restatement that follows them. We did not test that.

@@ -44,7 +44,15 @@ Retired path is sealed for robots that hold its raw records, and might get the s
 It doesn't wait for one that has been neither in reach nor heard of since before that path was driven. A courier that took the records to such a robot would also have brought back its word.
 My first version noted silence once a round. A robot that died 20 s before a restart then held that restart's seal for good.
 
-A parked robot says nothing, so a courier may give it the records unnoticed. If a later contact then ends between the sum and its conditionals, it does without those closures until the rest comes. That is reasoned, and was not seen.
+A parked robot said nothing, so a courier could give it the records unnoticed. If a later contact ended between the joined sum and its conditionals, it lost up to five closures and a step, on two seeds of three.
+Now a robot that has been silent for 30 s repeats its name when raw path reaches it (`issuing/presence.py`). Doing so only for owners out of reach failed the test, since a courier's routes outlast its links.
+Waiting for every silent robot would have kept seals for good after one death. The word still has to get back to the owner, which it does not if the contact ends just after the records.
+
+That test also found a loss with the seal in place. The sealed sum had all of a raw piece but its first step. The belief took it, since the joints and closures that needed it outnumbered that step, and gave them all up again
+when the step's new record came. Boundaries that need a sum no longer count against its waiting.
+
+These changes, the [stored marks](writers-and-breaks.md) and the [withheld pulls](dragged-closures.md) leave a shift without faults as it was. Twelve robots of `underfold` sent 1,064, 865 and 744 kB in 120 s, with 32, 36 and 59 raw records,
+before and after. That was measured before the change for boundaries, and the cores were too busy to compare CPU.
 
 ## Wrong guesses
 

@@ -12,7 +12,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | an old disk leaves out its last poses, and other measurements under used `seq`s stall a robot | peers' evidence names measurements that no log has, so no batch solution over it exists |
 | what a lost disk had never shared is as old as its second post | a cut-off robot takes measurements in and is wiped, or else its client held them back. Every later input is equal, and the first post's time differs |
 | if both logs of one id are dead, clocks say which stands | two drives among strangers to each other, in either order, leave the same records but for their times |
-| a few measurements on a copy of a running disk, whose `t` runs on with no [break](writers-and-breaks.md), pass for the old ones | a term and a mark have far fewer bits than their measurements. So two first drives leave the fleet the same bytes, and these measurements are of one and not the other. A byte for each would be 13 kB/s at 400 robots, which is more than a link. The status counts them as `unconfirmed`. If the robot dies, the same goes for its holders until a milestone, which is at most 1,024 measurements on; or for good, if every neighbour that remembered the milestone has restarted. They count `unconfirmed_lives` (`test_before_that_each_says_that_it_cannot`) |
+| a few measurements on a copy of a running disk, whose `t` runs on with no [break](writers-and-breaks.md), pass for the old ones | a term and a mark have far fewer bits than their measurements. So two first drives leave the fleet the same bytes, and these measurements are of one and not the other. A byte for each would be 13 kB/s at 400 robots, which is more than a link. The status counts them as `unconfirmed`. If the robot dies, the same goes for its holders until a milestone, which is at most 1,024 measurements on; or for good, if every neighbour that stored the milestone has died or lost its notes. They count `unconfirmed_lives` (`test_before_that_each_says_that_it_cannot`) |
 | a closure to a new drive keeps the old id, if that drive's clock was ahead, or its clock and `t` were both behind | a vehicle that is out of range began its drive just before the closure was made, or just after it with its clock wrong by a little more. Every log is the same. `evidence.redirected` lacks it (`test_one_that_was_made_before_the_new_drive_...`) |
 | a closure to a pose that two drives of one id may both have | it has only an id and a pose number, and a client that means either posts the same bytes. It goes to the drive that the vehicle was on by then, and is judged there. `evidence.redirected` says so |
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
@@ -34,7 +34,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk | a term or a long piece has a few numbers for each tag, and its lost measurements hundreds. `test_two_worlds_leave_survivors_the_same_map_...` builds two logs, with sensors three times as rough as usual, whose noise differs from one draw's by under two sigmas in all. They put every tag within 0.1 mm, and need the peer's pose over 2 mrad apart. [Where no answer would feel that](short-logs.md), nothing is lost. The status lists the rest as `left_out` |
 | so does a milder one, just beyond the guard of an old disk; and raw path that is tied there may carry the error | `test_a_closure_stays_out_only_where_two_worlds_...` builds such logs for a closure of 30 mm, where one of 40 mm is used. They need the peer over 2 mrad apart. Each is under five sigmas from one draw in all, over hundreds of numbers. A robot that took its log's part out of a kept term would know half to three quarters of the move, and could be bolder by that much, but never sure. For a tie, the status has `unsure_ties` |
 | a robot that has lost its notes lacks a closure's force while the peer and the keeper are away | change the peer's noise near the closure so that its pose moves and all that it has shared stays, as above. The robot says `stalled`, and [counts them](keepers-of-ends.md) |
-| a robot that lost its notes *before* its upgrade can't know of an absent peer's closure in an old sum | such a sum names no peer. Let the closure name this robot, or a third one with the same path: every sum and this robot's log are the same. The force comes back when the peer does |
+| a robot that lost its notes *before* its upgrade can't know of an absent peer's closure in an old sum | such a sum names no peer. Let the closure name this robot, or a third one with the same path: every sum and this robot's log are the same. It says `stalled`, and counts `unmet_old_peers`, until it has met every robot that made terms in the earlier release; for good, if one is dead. The force comes back when the peer does (`test_one_that_had_lost_them_before_...`) |
 | a robot that holds nothing but a `start` gives no pose | that measurement is the same in the plane and in space, where a pose has three numbers or seven. The status has no `dimension` |
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
@@ -54,4 +54,4 @@ known issues, or one of these. The test for being here is that two worlds give a
 | --- | --- |
 | wheels that spin unseen, against up to four closures from one spot | the data are those of sound wheels and one false run, which is far more common. A stand is covered even then, and so is [any slip against a prior or survey](ties-that-no-contest-saw.md) |
 
-A second reader [did not accept](check-of-changed-judges.md#the-new-limits) the proofs for a mild closure beyond an old disk's guard, for a long new drive whose neighbours have all restarted, or for notes lost before the upgrade. Those three stay among the known issues.
+A second reader [did not accept](check-of-changed-judges.md#the-new-limits) the proofs for a mild closure beyond an old disk's guard, for a long new drive whose neighbours have all restarted, or for notes lost before the upgrade. The first stays among the known issues. Neighbours now store their marks, and the robot without notes now says what it may lack.

@@ -71,10 +71,15 @@ acknowledge and 9.4 to 15.4 s to answer. Twice it seemed to take 25 s, which fit
 since the checker kept the id of its first start. So "a whole run" was broken, and that machine's 8 robots got no final replay or restart. A SIGKILL on loopback repeats it. The checker now asks the machine for its id, and takes it if the name in it is the same.
 Showing it another machine's name, from the fleet's description, was tried first and failed the test, `tests/fleet/test_checked_machines.py`. The real machines were not run again.
 
-**One step can stay out of peers' evidence until the shift ends (open).** In A, robot 28's `seq` 34684 and robot 3's 35991 were steps of odometry, each taken under 2 s before its machine lost power.
+**One step can stay out of peers' evidence until the shift ends (mended).** In A, robot 28's `seq` 34684 and robot 3's 35991 were steps of odometry, each taken under 2 s before its machine lost power.
 Peers' snapshots had a hole of exactly that `seq`: 639 of them from 499 s on, and 365 from 539 s on. All else had arrived 4 s after the shift, and the map was within 1.7 mm, but these two came between 16 and 20 s after it.
 That is about 100 s and 60 s after they were acknowledged, though a robot is said to share its path about every 15 s. It cost 16 s of promise 4's 30. The delay fits `FLOOD_S`
-in `sums/delivery.py`, whose 18 s count from when the owner rests, but the cause is not traced. To look for it, cut a machine's power at 479 s and another's at 519 s of A's scenario, and search the snapshots' `included` for holes. It has not been tried in virtual time.
+in `sums/delivery.py`, whose 18 s count from when the owner rests.
+
+We traced it later. About 50 random power losses in virtual time showed no hole, with slow, staggered and lonely starts. The clue was the 2 s: a piece ends about that long before it is cut, so both robots had lost power just after a cut.
+At the start the next piece and its joint are cut at once, and wait for their closures. In that same step the old term is parted and flooded, since its custodian has restarted too, and its parts go to the end of the list.
+A joint was flooded only if a flooded need came *before* it in that list, so this one waited for a custodian that could never take it. The order no longer counts (`test_power_loss_at_a_cut.py`, which had a hole of one step).
+Wrong guesses were the raw step after a backlog, a clash that only the custodian sees, and a timer that each loss of sync resets. The real machines were not run again.
 
 **After a machine starts, queries wait about 8 s (open).** The manual says a second or two, and 8 s at most. After most restarts of 8 robots at once, the slowest query took 6 to 8.5 s, its solve included.
 

@@ -54,7 +54,8 @@ These were worked out, and not built, but for the last.
 A drive on a running copy whose `t` runs on from the copy's last, within 3 s, has no break. Only the robot could tell it from the first, and holders mixed the two if it died first.
 
 Now a state also marks any multiple of 1,024 that its life has just passed, a *milestone*. A life that inherits a log marks its next two for good. A neighbour that remembers the parent's milestone
-floods it, as it did the next mark, and a flooded mark now counts in every holder's verdict. So nothing is kept that grows with the shift but the neighbours' memory, which doubles.
+floods it, as it did the next mark, and a flooded mark now counts in every holder's verdict. So nothing is kept that grows with the shift but the neighbours' lists of marks.
+Those were at first only in memory, so holders mixed the drives once every old neighbour had restarted. They are now notes in the history, which no start reads.
 Keeping every milestone in every archive would need no witness, but is 1.4 MB a shift at 400 robots. What remains is [a limit](limits.md), and each holder's status counts it.
 
 ## A drive whose log can't say when it began
@@ -80,4 +81,4 @@ Milestones were measured later, in the same way: 1,601, 1,642 and 1,832 kB becam
 ## When each robot can tell
 
 A new drive on a copy of a running disk shows by its `t`, which jumps by 3 s or more where the first drive's did not. If `t` just runs on, the robot may need 15 s of driving to tell, and its peers 1,024 measurements.
-If its old neighbours have all restarted, only the robot can tell, once the drive is as long as what was lost.
+If its old neighbours are all away, or have lost their notes, only the robot can tell, once the drive is as long as what was lost.
