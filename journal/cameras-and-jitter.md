@@ -95,7 +95,7 @@ Without the second, three fail, in which true surveys lose to biased odometry. I
 
 ## Still open
 
-- An offset that only surveys show is not tried as an explanation. At 8 mrad every sigma grew 3.8 times, and at 15 all four true surveys were rejected. Nor is path covered that was summed before an offset showed. Both need a row's slope for the offset, which depends on the way that each robot faced.
+- An offset that only surveys show is [tried as a lean](tilts.md#an-offset-that-only-surveys-show). Path that was summed before an offset showed is covered only as far as anchors show it there.
 - A late camera that only surveys, closures or peers show is not found, nor is a robot whose camera and wheels are off alike.
 - Surveys, closures and peers' tags can't rule jitter out. A short drive that understates its noise can still, rarely, have over 1.5 times the need.
 - Understated odometry can still pass for false steps. Six of 27 generated shifts then had conflicts or disputes, and 4 to 400 times the need.

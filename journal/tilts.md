@@ -129,9 +129,25 @@ Sharp tilts used to be summed there, and no longer are. Inside the cone an incli
 The small cone can't go. In polar coordinates (ρ, φ) about the vertical, a tilt costs (φ − φₘ)² / σ² + (ρ − ρₘ)² / σ². If its neighbours hold the pose on the far side, the cost falls all the way to ρ = 0 along φₘ,
 where roll is undefined, so there is no batch solution to be near. A reading within four sigmas may well be of such a pose.
 
+## An offset that only surveys show
+
+On a straight drive with no prior, an askew inclinometer agrees with itself. At 8 mrad the surveys' strain passed for drift, and every sigma grew 3.8 times. At 15 all four true surveys were rejected.
+An offset has up leaning to one side of the robot, but a sum doesn't say which way its robots faced.
+
+| option | verdict |
+| --- | --- |
+| two more columns in every row, with its slope for the offset | not built: every fleet with tilts pays the bytes, and robots with different offsets still add up to one slope |
+| try the lean on rejected surveys alone | failed: surveys that don't fit a level frame are seldom rejected at first. They stay in, each on a copy of its tag, and the frame stays local |
+| **a lean in the belief, which is the same everywhere or varies across the map, tried on every survey that places nothing** | chosen |
+
+Only heights are compared, so a local frame needs no yaw. The lean must show without any one survey, so that one false height isn't taken for it. It costs 18 more solves with the factor that the belief has already.
+With 8, 15 and 28 mrad, no survey is rejected, the truth is within 3.1 sigma, and sigmas are 1.15 to 1.55 times the batch's, which the audit finds to be needed. A survey 1 m too high is still rejected, with or without an offset.
+All these drives were straight, so the part that varies has not been measured by itself.
+
 ## Still open
 
-- A small offset is [covered once the prior or turns have shown it](cameras-and-jitter.md), but not where only surveys or peers do.
+- The lean's waves are as long as the map, so one robot's offset in a corner of a large mine is only partly covered. Rejected priors and closures are no witnesses.
+- A roll offset of 15 mrad that only one survey showed, across the tunnel, cost that survey. A pose was 5.1 sigma off.
 - Doubtful tilts have no vote between a prior and a survey.
 - An inclinometer that measures one axis is exact, but keeps its path raw.
 - A stand-in conditional, made for another life's pin, takes up from its own path alone.

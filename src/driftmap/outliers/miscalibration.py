@@ -38,6 +38,7 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.calibration_trial import testimony
 from driftmap.outliers.gating.noise import overall_scale
 from driftmap.outliers.own_sums import OwnSums
+from driftmap.outliers.tilt_offsets import Lean, Leaning, unheeded
 
 _KINDS = 3  # A stretch, the wheels' scale and the gyro's bias.
 _SPREADS = 0.0, 0.125, 0.35, 1.0  # Of the errors, over the likely ones.
@@ -158,6 +159,9 @@ class Miscalibration:
         self._slopes, self._noise, self._authors = moves, noise, sums.authors
         self._summed_at = dict(zip(suspects.tolist(), at.tolist(), strict=True))
         means, root = (with_places and self._tried(ints(()))) or _posterior(*self._seen)
+        self._force, self._taken = force, np.append(offsets @ means, lengths[first:] * means[0])
+        is_tested = lineariser.verticals and (problem.anchor[solution.inside] == 0).sum() > 1
+        self._lean = lean = self._leaning(0).shown() if is_tested else None
         self.correction = self._correction(means)
         self._means, self._robots = means, robots
         self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
@@ -167,6 +171,11 @@ class Miscalibration:
         # By slot: how far that has moved the solution, and then a root of the covariance of that.
         self.moves = np.column_stack([moves @ np.append(means, 1), moves[:, :-1] @ root])
         self.stated = moves[:, -1].copy()  # The part of the first that rests on owners' words.
+        if lean:
+            self.is_inferred = self.is_unvouched = True
+            self.moves = np.hstack(
+                [self.moves[:, :1] + lean.moves[:, :1], self.moves[:, 1:], lean.moves[:, 1:]]
+            )
         if stretched:  # One robot's stretch may have made another's seem so, so each may also be nil.
             doubts = [self._pull(each) for each in stretched]
             for each, of_sums in zip(doubts, sums.bias.T, strict=True):
@@ -187,6 +196,17 @@ class Miscalibration:
         """The correction, if those rejected anchors are true and no tag has two places."""
         return self._correction(tried[0]) if (tried := self._tried(anchors)) else None
 
+    def levelled(self) -> Correction | None:
+        """The correction, if an inclinometer's offset is why some surveys don't place the map."""
+        if not self._solution.lineariser.verticals or not (heights := unheeded(self._solution)):
+            return None
+        lean = self._leaning(heights.frame).trial(heights)
+        return lean and self._correction(self._means, lean)
+
+    def _leaning(self, frame: int) -> Leaning:
+        force = self._force + self._pull(self._taken[:, None])[:, 0]
+        return Leaning(self._solution, frame, self._jacobian, self._pull, force, self._noise)
+
     def stretched(self, share: float) -> Correction:
         """The correction, if every path and sighting were that much too long besides."""
         return self._correction(self._means + np.eye(1, len(self._means))[0] * share / STRETCH)
@@ -205,12 +225,13 @@ class Miscalibration:
         freedom = round(np.trace(root.T @ more.information @ root))
         return (means, root) if means.any() and more.witnesses > freedom else None
 
-    def _correction(self, means: Floats) -> Correction:
+    def _correction(self, means: Floats, lean: Lean | None = None) -> Correction:
         stretches = np.full(len(self._authors), means[0])
         for robot, n in self._summed_at.items():
             stretches[self._authors == robot] += means[n]
         offsets = self._stated.known + self._offsets @ means
-        return Correction(offsets, self._stated.bias, stretches * STRETCH, self._row_bias)
+        _, pulls, bias = lean or self._lean or (0, 0, 0)
+        return Correction(offsets, self._stated.bias + pulls, stretches * STRETCH, self._row_bias + bias)
 
     @cached_property
     def samples(self) -> Floats:
