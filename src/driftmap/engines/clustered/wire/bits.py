@@ -37,6 +37,24 @@ def unpack_many(bodies: Sequence[bytes]) -> tuple[Ints, Ints]:
     return _unpack(np.frombuffer(b"".join(bodies), dtype=np.uint8), ends)
 
 
+def sparse(column: Ints) -> Ints:
+    """If most are zero: for each of the others, the count of zeros before it and then itself."""
+    places = np.flatnonzero(column)
+    if 3 * len(places) >= len(column):
+        return column
+    zeros, values = np.diff(places, prepend=-1) - 1, column[places]
+    return np.column_stack([(zeros >> 1) ^ -(zeros & 1), values - (values > 0)]).ravel()  # No sign is wasted.
+
+
+def dense(column: Ints, length: int) -> Ints:
+    """Undoes `sparse`."""
+    if len(column) == length:
+        return column
+    (zeros, values), out = column.reshape(-1, 2).T, np.zeros(length, dtype=np.int64)
+    out[np.cumsum(((zeros << 1) ^ (zeros >> 63)) + 1) - 1] = values + (values >= 0)
+    return out
+
+
 @compiled
 def _length(number: np.uint64) -> int:
     length = 0

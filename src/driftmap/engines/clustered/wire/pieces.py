@@ -6,6 +6,7 @@ rounding, and one step serves every number.
 """
 
 from dataclasses import dataclass, field, replace
+from math import comb
 
 import numpy as np
 
@@ -22,6 +23,7 @@ from driftmap.model.arrays import Floats, Ints
 ROOT_BITS = 12
 # An error of one step in the gradient moves a landmark by that share of its sigma, which may be 50 m.
 _STEP, _CUBIC_STEP = -16, -15
+_COARSER = 4  # Bits of a cubic. Its gradient then errs by a thousandth of a sigma, and a sum's errs by more.
 _FACTOR_COLUMNS = 10
 
 
@@ -58,6 +60,7 @@ class Piece:
     calibration: Calibration | None = None
     unsure_after: int | None = None  # And then the poses from the next to its anchor may be `unsure`.
     goes_on: bool = False  # Whether it follows a pose to which a step leads.
+    is_among_sums: bool = False  # A sum has one of its tags, so its ground is stiff.
 
 
 def draft(piece: Piece) -> Draft:
@@ -74,9 +77,9 @@ def draft(piece: Piece) -> Draft:
     if piece.calibration:
         columns += calibrations.write(piece.calibration, *(factor.slopes, factor.of_steps) if factor else ())
     if factor:
-        exponents, diagonal, rest = factor.root
+        (exponents, diagonal, rest), fewer = factor.root, _COARSER * piece.is_among_sums
         columns += [
-            [piece.first - factor.anchor, -factor.grid, factor.trusted + 2 * factor.has_up],
+            [piece.first - factor.anchor, -factor.grid, factor.trusted + 2 * factor.has_up + 4 * fewer],
             [round(min(factor.misfit, 2.0**60)), factor.redundancy],
             rounding.gaps(factor.landmarks),
             factor.shape,
@@ -85,7 +88,7 @@ def draft(piece: Piece) -> Draft:
             rest,
             rounding.counted(factor.target, _STEP),
             rounding.counted(packed(factor.curve), _STEP),
-            rounding.counted(packed(factor.cubic), _CUBIC_STEP),
+            bits.sparse(rounding.counted(packed(factor.cubic), _CUBIC_STEP + fewer)),
         ]
     body = bits.pack(*columns, *singles.write(piece.singles, seq, piece.first))
     return Draft(Subject.PIECE, piece.first, piece.last, body)
@@ -152,7 +155,8 @@ def _claim(
     head, noise, landmarks, shape, exponents, diagonal, rest, target, curve, cubic = columns[:_FACTOR_COLUMNS]
     (back, grid, flags), (misfit, redundancy) = head.tolist(), noise.tolist()
     root, step = rounding.read_root(exponents, diagonal, rest), 2.0**_STEP
-    has_up, trusted = divmod(flags, 2)
+    trusted, has_up, scale = flags & 1, flags >> 1 & 1, 2 ** (flags >> 2)
+    cubic = scale * bits.dense(cubic, comb(len(root) + 2, 3))
     end, points = shape_of(group, shape, -grid, len(landmarks) + has_up)
     bent = root.T @ unpacked(step * curve, len(root), 2) @ root
     twisted = root.T @ unpacked(2.0**_CUBIC_STEP * cubic, len(root), 3) @ root

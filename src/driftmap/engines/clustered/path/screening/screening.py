@@ -88,11 +88,16 @@ def leaps(chain: Chain) -> Bools:
 
 def spanned(chain: Chain) -> Bools:
     """The steps with a tag that is seen both before and after."""
+    return spanning(chain) > 0
+
+
+def spanning(chain: Chain) -> Ints:
+    """By step: how many such tags there are."""
     firsts, lasts = (np.full(len(chain.landmarks), end) for end in (len(chain.steps), 0))
     np.minimum.at(firsts, chain.tracks, chain.seen_from)
     np.maximum.at(lasts, chain.tracks, chain.seen_from)
     places = np.arange(len(chain.steps))[:, None]
-    return np.count_nonzero((firsts <= places) & (places < lasts), axis=1) > 0
+    return np.count_nonzero((firsts <= places) & (places < lasts), axis=1)
 
 
 def twinned(chain: Chain) -> Bools:
