@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from driftmap.engines.clustered.closures.asking import Asking
+from driftmap.engines.clustered.path.segments import Segments
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.held import INNER
 from driftmap.model.measurements import Closure, Sighting
@@ -145,6 +146,39 @@ def test_a_term_whose_sum_an_earlier_life_never_opened_gets_another():
     assert left_over(table)[0]
     table.rest().assert_exact()
     assert left_over(table) == (0, 0, 0)
+
+
+def test_engines_that_step_seldom_join_what_splits_and_restarts_have_left():
+    table = Table(demo(4, **SMALL, duration_s=420))
+    for robot in table.hosts:
+        table.isolate(robot)
+    table.run_until(25.0)
+    table.heal()
+    for second in 45.0, 70.0, 95.0:
+        table.run_until(second)
+        for robot in table.hosts:
+            table.reboot(robot)
+    for host in table.hosts.values():
+        host.step_s = 12.0
+    table.run_until(415.0)
+    assert table.status(0).engine["sums"] <= 4, left_over(table)
+    for host in table.hosts.values():
+        host.step_s = 0.0
+    table.rest().assert_exact()
+
+
+def test_closures_to_an_earlier_lifes_path_do_not_calibrate_it_again():
+    table = Table(demo(2, **SMALL, duration_s=420))
+    table.run_until(300.0)
+    table.reboot(0)
+    store = table.engine(0)._mapper._path.store
+    with mock.patch.object(Segments, "covering", autospec=True, side_effect=Segments.covering) as calls:
+        table.run_until(415.0)
+    assert [x.args[2] for x in calls.call_args_list if x.args[0].store is store and x.args[2] < 800] == []
+    before = table.rest().snapshot(0)
+    table.assert_exact()
+    table.reboot(0)
+    table.rest().assert_same(before)
 
 
 def test_a_start_fits_nothing_for_the_closures_that_wait_for_an_absent_robot():

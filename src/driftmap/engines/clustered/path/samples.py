@@ -11,10 +11,12 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 import numpy as np
 
+from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path.calibrating import blocks_behind
 from driftmap.engines.clustered.path.pins import force_checksums
 from driftmap.engines.clustered.path.segments import Linear, Response, Segment, Segments
+from driftmap.engines.clustered.path.store import Block
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.system.history import HISTORY, History
@@ -39,14 +41,26 @@ def of_block(segments: Segments, forces: Forces, at: int, numbers: Ints) -> OfBl
     """For those of its poses."""
     block, packed, responses = segments.store.blocks[at], [], []
     least, most = block.first, block.end
+    for span, some, start, window in _windows(segments, at, numbers):
+        linear = segments.covering(Linear.of(window), span[0])
+        packed.append(linear.packed(start, span, some, forces))
+        responses.append(linear.response(some - start))
+        least, most = min(least, start), max(most, start + len(window.poses) - 1)
+    return OfBlock(packed, responses, least, most)
+
+
+def _windows(
+    segments: Segments, at: int, numbers: Ints
+) -> Iterator[tuple[tuple[int, int], Ints, int, Window]]:
+    """Each span of that block with any of those poses: which it has, where its window starts, and that."""
+    block = segments.store.blocks[at]
     for first, last in segments.spans(block.first, block.end):
         if len(some := numbers[(first <= numbers) & (numbers <= last)]):
-            start, window = segments.window(first, last)
-            linear = segments.covering(Linear.of(window), first)
-            packed.append(linear.packed(start, (first, last), some, forces))
-            responses.append(linear.response(some - start))
-            least, most = min(least, start), max(most, start + len(window.poses) - 1)
-    return OfBlock(packed, responses, least, most)
+            yield (first, last), some, *segments.window(first, last)
+
+
+def _sampled(block: Block) -> Ints:
+    return np.arange(block.first + -block.first % SNAPSHOT_POSE_STEP, block.end + 1, SNAPSHOT_POSE_STEP)
 
 
 class Samples:
@@ -81,15 +95,10 @@ class Samples:
         is_stale = _checksums(segments, forces, bases) != bases[:, _PATH:]
         stale = first + np.flatnonzero(is_stale.any(axis=1))
         for at in stale.tolist():
-            if is_stale[at - first, 0] or not (shelved := self._responses.get(at)):
-                responses = self._make(segments, forces, at)
-                is_old = (
-                    self._bases[at, 3] < len(segments.store.blocks) - 1
-                )  # The newest change with every query.
-                self._responses.put(at, bytes_of(chain.from_iterable(responses)) if is_old else b"")
+            if is_stale[at - first, 0]:
+                self._keep_responses(segments, at, self._make(segments, forces, at))
                 continue
-            columns, width = columns_in(shelved), len(Response._fields)
-            responses = [Response(*columns[i : i + width]) for i in range(0, len(columns), width)]
+            responses = self._responses_of(segments, at)
             pairs = zip(responses, _decode(self._shelf.get(at)), strict=True)
             self._shelf.put(at, _encode([response.loaded(group, old, forces) for response, old in pairs]))
         self._bases[stale, _PATH:] = _checksums(segments, forces, self._bases[stale])
@@ -111,10 +120,23 @@ class Samples:
                     self._bases[at], encoded = _decode_note(note)
                     self._shelf.put(at, bytes(encoded))
 
+    def _responses_of(self, segments: Segments, at: int) -> list[Response]:
+        """No note has them. They take one fit, where the segments take eight more for their calibration."""
+        if shelved := self._responses.get(at):
+            columns, width = columns_in(shelved), len(Response._fields)
+            return [Response(*columns[i : i + width]) for i in range(0, len(columns), width)]
+        windows = _windows(segments, at, _sampled(segments.store.blocks[at]))
+        responses = [Linear.of(window).response(some - start) for _, some, start, window in windows]
+        self._keep_responses(segments, at, responses)
+        return responses
+
+    def _keep_responses(self, segments: Segments, at: int, responses: list[Response]) -> None:
+        is_old = self._bases[at, 3] < len(segments.store.blocks) - 1  # The newest change with every query.
+        self._responses.put(at, bytes_of(chain.from_iterable(responses)) if is_old else b"")
+
     def _make(self, segments: Segments, forces: Forces, at: int) -> list[Response]:
-        store, block, step = segments.store, segments.store.blocks[at], SNAPSHOT_POSE_STEP
-        numbers = np.arange(block.first + -block.first % step, block.end + 1, step)
-        made, responses, least, most = of_block(segments, forces, at, numbers)
+        store = segments.store
+        made, responses, least, most = of_block(segments, forces, at, _sampled(store.blocks[at]))
         self._shelf.put(at, _encode(made))
         behind, ahead = blocks_behind(at)
         blocks = min(store.block_of(least), behind), max(store.block_of(most + 1), ahead)
