@@ -6,20 +6,23 @@ the difference of the two paths' gains, which mostly cancel, so only the owner k
 The part that rests on tags which the ask doesn't name is weighed by the peer, which knows their sigmas.
 """
 
+import pickle
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 from scipy.spatial import KDTree
+from sortedcontainers import SortedSet
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.promotion import MOST_SHARE
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.system.shelf import Shelf
 
 _HOPELESS = 5 * MOST_SHARE  # By a guess. Promoting is right in any case, so this only saves letters.
 _EVERY = 8  # Poses.
-_REMEMBERED = 2000  # Closures. A crowd is over its share long before.
+_PAGE_POSES, _REMEMBERED = 512, 2000  # Closures of one page. A crowd is over its share long before.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -70,30 +73,39 @@ class Site:
 
 class _Load(NamedTuple):
     pose: int
-    landmarks: Ints
-    root: Floats  # Of Λ, along that pose's axes.
+    landmarks: bytes
+    root: bytes  # Of Λ, along that pose's axes.
+
+    def at(self, site: Site, dof: int) -> Floats:
+        landmarks, rotation = np.frombuffer(self.landmarks, np.int64), site.rotation(self.pose)
+        root = np.frombuffer(self.root).reshape(dof, len(landmarks), len(rotation))
+        return (site.landmarks[:, None] == landmarks) @ root @ rotation.T
 
 
 class Burden:
-    def __init__(self) -> None:
-        self._loads: dict[Hashable, _Load] = {}
+    def __init__(self, shelf: Shelf) -> None:
+        self._shelf = shelf  # By page of poses: each closure's load, by name.
+        self._pages = SortedSet()
 
     def shares(
         self, site: Site, names: Sequence[Hashable], poses: Sequence[int], roots: Sequence[Floats]
     ) -> tuple[Floats, Floats]:
         """Each one's S, and its own part of that. Later ones are weighed with them in any case."""
         first, last = site.poses[[0, -1]].tolist()
-        for name in names:
-            self._loads.pop(name, None)
+        near, renewed = self._pages.irange(first // _PAGE_POSES, last // _PAGE_POSES), set(names)
+        pages: dict[int, dict[Hashable, _Load]] = {x: pickle.loads(self._shelf.get(x)) for x in near}
         earlier = [
-            (site.landmarks[:, None] == load.landmarks) @ load.root @ site.rotation(load.pose).T
-            for load in self._loads.values()
-            if first <= load.pose <= last
+            load.at(site, len(roots[0]))
+            for loads in pages.values()
+            for name, load in loads.items()
+            if first <= load.pose <= last and name not in renewed
         ]
         for name, pose, root in zip(names, poses, roots, strict=True):
-            self._loads[name] = _Load(pose, site.landmarks, root @ site.rotation(pose))
-        while len(self._loads) > _REMEMBERED:
-            del self._loads[next(iter(self._loads))]
+            load = _Load(pose, site.landmarks.tobytes(), (root @ site.rotation(pose)).tobytes())
+            pages.setdefault(pose // _PAGE_POSES, {})[name] = load
+        for page in {pose // _PAGE_POSES for pose in poses}:
+            self._shelf.put(page, pickle.dumps(dict([*pages[page].items()][-_REMEMBERED:])))
+            self._pages.add(page)
         every = np.array([*roots, *earlier])
         bends = every.reshape(*every.shape[:2], -1) @ site.sigmas
         own = bends[: len(roots)]

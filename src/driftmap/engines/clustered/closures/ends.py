@@ -1,7 +1,7 @@
 """The closure ends on a robot's own path, as pages of one array type. A page is also a note."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping, Sequence
-from functools import cache
+from functools import cache, partial
 from io import BytesIO
 from itertools import compress, count
 from typing import Any, BinaryIO, NamedTuple, TypeVar
@@ -185,7 +185,8 @@ class Ends:
     ) -> None:
         """Takes its own out of the notes."""
         self._group, self._type = group, row_type(group.dof)
-        self._shelf, self._changes = Shelf(open_scratch, must_keep=True), count(1)
+        self.new_shelf = partial(Shelf, open_scratch, must_keep=True)
+        self._shelf, self._changes = self.new_shelf(), count(1)
         keys = {int.from_bytes(key[len(NOTE) :]): key for key in notes if key.startswith(NOTE)}
         self.pages: SortedDict[int, int] = SortedDict(dict.fromkeys(keys, 0))  # Each with its last change.
         self._unkept: set[int] = set()

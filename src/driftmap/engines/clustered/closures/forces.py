@@ -23,7 +23,6 @@ from driftmap.model.ranges import within
 from driftmap.system.shelf import Shelf
 
 _BLOCK_POSES = 4 * PAGE_POSES  # Solved together, so that a force doesn't depend on the range asked for.
-_NO_PAIRS = np.empty((0, 2), dtype=np.int64)
 
 
 def standing(robot: int, rows: Rows, believed: Standing) -> tuple[Bools, Bools]:
@@ -109,7 +108,6 @@ class Solved(NamedTuple):
     changes: list[int]
     termless: Rows
     are_raw: Bools
-    bearing: Ints  # The owner and seq of each closure that bore on them.
 
 
 class SolvedBlocks:
@@ -118,9 +116,11 @@ class SolvedBlocks:
     def __init__(self, open_scratch: Callable[[], BinaryIO]) -> None:
         self.blocks: dict[int, Solved] = {}
         self._loads = Shelf(open_scratch, must_keep=True)
+        self._bearing = Shelf(open_scratch, must_keep=True)  # The owner and seq of each such closure.
         self._setbacks: dict[int, int] = {}  # By the owners of those closures, as of the last check.
 
-    def keep(self, block: int, poses: Ints, forces: Floats, stiffness: Floats) -> None:
+    def keep(self, block: int, poses: Ints, forces: Floats, stiffness: Floats, bearing: Ints) -> None:
+        self._bearing.put(block, bearing.tobytes())
         self._loads.put(block, poses.tobytes() + forces.tobytes() + stiffness.tobytes())
 
     def loads(self, block: int, dof: int) -> tuple[Ints, Floats, Floats]:
@@ -138,7 +138,7 @@ class SolvedBlocks:
         if now == self._setbacks:
             return
         doubted, self._setbacks = [owner for owner in now if now[owner] != self._setbacks[owner]], now
-        bearing = np.concatenate([_NO_PAIRS, *(solved.bearing for solved in self.blocks.values())])
+        bearing = np.frombuffer(b"".join(map(self._bearing.get, self.blocks)), np.int64).reshape(-1, 2)
         bearing = bearing[np.isin(bearing[:, 0], doubted)]
         if not all(believed.includes(owner, bearing[bearing[:, 0] == owner, 1]).all() for owner in doubted):
             self.blocks, self._setbacks = {}, {}
@@ -201,11 +201,10 @@ class EndForces:
         np.add.at(stiffness, which, roots.mT @ roots)
         bearing = np.column_stack([np.where(rows["owned"], self._robot, rows["peer"]), rows["seq"]])[bears]
         self._solved.rely_on(bearing[:, 0], self._believed)
-        self._solved.keep(block, poses, totals, stiffness)
+        self._solved.keep(block, poses, totals, stiffness, bearing)
         return Solved(
             pages,
             self._ends.changes(*pages),
             rows[termless := rows["heard"] & ~bears],
             pulls[termless],
-            bearing,
         )
