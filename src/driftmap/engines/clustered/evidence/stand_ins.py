@@ -15,7 +15,7 @@ import numpy as np
 from scipy.linalg import block_diag, null_space
 
 from driftmap.engines.clustered.contract import Cover, Statement, Subject
-from driftmap.engines.clustered.evidence.raw import Item, conditional_in, item_of, poses_in
+from driftmap.engines.clustered.evidence.raw import FADED, Item, conditional_in, item_of, poses_in
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.gaussian.factor import Claim, Factor, Key, Kind, PoseKey
 from driftmap.geometry import GROUPS, Group
@@ -64,8 +64,9 @@ class _Skipped:
     def _leading_in(
         self, items: list[Item], summed: Coverage, pins: Set[PoseKey]
     ) -> dict[PoseKey, tuple[PoseKey | None, Item]]:
-        """By pin: the conditional whose path ends where the raw path starts, and the pin that it is given."""
-        starts, found = self.ahead.keys() - self.back.keys(), dict[PoseKey, tuple[PoseKey | None, Item]]()
+        """By pin: the conditional whose path ends where raw path starts, and the pin that it is given."""
+        starts = (self.ahead.keys() | self.lasts) - self.back.keys() if self.ahead else set()
+        found: dict[PoseKey, tuple[PoseKey | None, Item]] = {}
         stated = ((f, x) for x in items if (f := conditional_in(x)) and _last(x) in starts)
         for factor, item in sorted(stated, key=lambda x: (x[0].anchor, x[0].poses, x[1].window, x[1].needs)):
             pin, given = factor.anchor, next(iter(factor.poses), None)
@@ -111,14 +112,14 @@ def stand_ins(
         if pin not in wanted and given not in wanted:
             continue
         seqs, ranges = [seq for x in path for row in x.rows for seq in row[1:]], summed.ranges(pin[0])
-        is_first = given or start in skipped.firsts or start in skipped.closing or ranges[0, 0] in seqs
         is_last = end in skipped.lasts or end in skipped.closing or ranges[-1, 1] in seqs
         reach = [start[1], end[1], *(pose for item in path for pose in item.window or ())]
+        is_first = given or start in skipped.firsts or min(reach) < start[1] or ranges[0, 0] in seqs
         window = start[1] if given else min(reach), max(reach)
         loose = (start,) * (not is_first) + (end,) * (not is_last) if not is_rough else ()
         named = [tag for item in path if (factor := item.claims[0].factor) for tag in factor.landmarks]
         tags = np.intersect1d(np.array(named, dtype=np.int64), landmarks).tolist()
-        if pin not in loose and (made := _conditional((*path,), pin, given, (*tags,), loose, window)):
+        if pin not in loose and (made := _conditional((*path,), pin, given, (*tags,), loose, window, is_rough)):
             pins.add(pin)
             yield made
 
@@ -140,6 +141,7 @@ def _conditional(
     tags: tuple[int, ...],
     loose: tuple[PoseKey, ...],
     window: tuple[int, int],
+    is_rough: bool,
 ) -> Item | None:
     """None if a `loose` pose, beyond which summed path may go on, still has a hold on the pin."""
     factor = path[0].claims[0].factor
@@ -169,7 +171,7 @@ def _conditional(
     made = Factor(pin, (*poses[len(loose) :],), places[len(loose) :], tags, points, root, np.zeros(group.dof))
     claim = Claim((pin[0], int(Subject.CONDITIONAL), pin[1], pin[1]), Kind.CONDITIONAL, made)
     needs = np.array([row[:2] for item in path for row in item.rows[:1] or item.needs], dtype=np.int64)
-    return item_of(pin[0], Statement(claim, Cover(), needs, window=window))
+    return item_of(pin[0], Statement(claim, Cover(), needs, window=window, fading=0 if is_rough else FADED))
 
 
 def _rigid(group: Group, claim: Claim, given: PoseKey | None) -> Claim:
