@@ -119,7 +119,9 @@ def stand_ins(
         loose = (start,) * (not is_first) + (end,) * (not is_last) if not is_rough else ()
         named = [tag for item in path if (factor := item.claims[0].factor) for tag in factor.landmarks]
         tags = np.intersect1d(np.array(named, dtype=np.int64), landmarks).tolist()
-        if pin not in loose and (made := _conditional((*path,), pin, given, (*tags,), loose, window, is_rough)):
+        if pin not in loose and (
+            made := _conditional((*path,), pin, given, (*tags,), loose, window, is_rough)
+        ):
             pins.add(pin)
             yield made
 

@@ -24,9 +24,10 @@ from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.evidence.relics import Relics
 from driftmap.engines.clustered.issuing.second_places import SecondPlaces
 from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
-from driftmap.engines.clustered.sums.held import SIDES
+from driftmap.engines.clustered.sums.held import SIDES, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.keeping import CUSTODIANS_TURN, KeptTerms
+from driftmap.engines.clustered.wire.sums import Rows
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.model.arrays import Ints
 
@@ -50,6 +51,9 @@ class Overlaps:
         if holdings.skipped <= holdings.void and all(are_spare) and all(are_replaced) and not unsound:
             return
         choice = choose(holdings, raw.items(), relics.items(), useless - holdings.void)
+        # Raw path that goes on from one telling's sum may be in the way of the other's.
+        owners, passed = {int(x[0, 0]) for x in items}, {*raw.items(), *relics.items()} - {*choice.items}
+        items += [x.account.ranges for x in passed if x.owner in owners and choice.coverage.meets(x.rows)]
         sides = {(name, side) for name in holdings.sums for side in SIDES} - useless - {*choice.sides}
         unused = [(holdings.sums[name], holdings.sums[name].account(side).ranges) for name, side in sides]
         used, doubled, lacking = choice.coverage.rows(), list[Ints](), list[Ints]()
@@ -137,9 +141,19 @@ class Receipts:
                     held = holdings.find(term.sum)
                     if holdings.is_tainted(term.head.absorbed):
                         continue
-                    if not (held and any(x.has_all(rows) for x in unreceipted(held.name, owner in gone))):
+                    is_part = copy.turn < CUSTODIANS_TURN
+                    # Another life's shorter piece, bound for the same sum, may have been lifted in its place.
+                    rest = _unlifted(held, rows) if is_part and held and held.has_lifted(rows) else rows
+                    if not (held and any(x.has_all(rest) for x in unreceipted(held.name, owner in gone))):
                         continue
-                    if doubled.meets(rows) or (copy.turn < CUSTODIANS_TURN and overlaps.dropped.meets(needs)):
+                    if doubled.meets(rows) or (is_part and overlaps.dropped.meets(needs)):
                         yield body, copy.turn
                     elif overlaps.lacking.has_all(rows) or (owner in gone and overlaps.annulled.meets(rows)):
                         yield body, CUSTODIANS_TURN + 1 + copy.turn
+
+
+def _unlifted(held: HeldSum, rows: Rows) -> Rows:
+    """Those rows less the sum's lifted terms, but with their last seq."""
+    lifted = Coverage.of_all([x.account(x.term_side).ranges for some in held.lifted for x in some])
+    owner, _, last = rows[-1]
+    return [*without_rows(np.array(rows), lifted.rows()).tolist(), (owner, last, last)]
