@@ -33,15 +33,21 @@ Links = dict[PoseKey, tuple[PoseKey, Item]]  # From a pose to the next one way, 
 class _Skipped:
     """The raw path that is summed too, and the conditionals that end where it begins, or the reverse."""
 
-    def __init__(self, items: list[Item], summed: Coverage, hung: Mapping[PoseKey, Item]) -> None:
+    def __init__(
+        self, items: list[Item], summed: Coverage, hung: Mapping[PoseKey, Item], is_rough: bool
+    ) -> None:
         self.back: Links = {}
         self.ahead: Links = {}
         self.seen = defaultdict[PoseKey, list[Item]](list)
         # The poses to which other raw path leads, and from which it goes on.
         self.firsts, self.lasts = set[PoseKey](), set[PoseKey]()
+        self.outside = set[PoseKey]()  # The unsummed ends of pieces that are summed in part, if those count.
         for item, claim, factor in ((x, c, c.factor) for x in items if x.rows for c in x.claims if c.factor):
             is_step = (claim.kind is Kind.PIECE or claim.odometry) and factor.poses
             is_summed = summed.has_all(item.rows)
+            if is_step and is_rough and not is_summed and (is_summed := summed.meets(item.rows)):
+                seqs = {factor.anchor: item.rows[0][1], factor.poses[0]: item.rows[-1][2]}
+                self.outside.update(x for x, seq in seqs.items() if not summed.has(item.owner, seq, seq))
             if is_step and is_summed:
                 self.back[factor.poses[0]] = factor.anchor, item
                 self.ahead[factor.anchor] = factor.poses[0], item
@@ -103,8 +109,8 @@ def stand_ins(
 
     Terms and sums have the `summed` measurements, and those landmarks. Rough ones may end too soon.
     """
-    skipped, pins = _Skipped([*items], summed, hung), set(hung)
-    poses = skipped.back.keys() | skipped.ahead.keys()
+    skipped, pins = _Skipped([*items], summed, hung, is_rough), set(hung)
+    poses = (skipped.back.keys() | skipped.ahead.keys()) - skipped.outside
     wanted = (poses & {*absent, *skipped.firsts, *skipped.lasts}) - pins
     for pin in sorted(wanted | (poses & pins)) if wanted else ():
         start, end, path = skipped.around(pin, pins)
