@@ -11,6 +11,7 @@ import numpy as np
 
 from driftmap.engines.clustered.evidence.raw import Item, named_by
 from driftmap.gaussian.factor import Claim, Key
+from driftmap.gaussian.sway import Sway
 from driftmap.model.arrays import Floats
 from driftmap.outliers.belief import Belief
 
@@ -61,8 +62,9 @@ def _felt(belief: Belief, unsure: Iterable[Item]) -> set[int]:
             row: list[Key] = [factor.anchor, *factor.poses, (owner, item.unsure[0] - 1), *factor.landmarks]
             cuts[owner].append([key for key in row if belief.frame_of(key) == frame])
     sways = {owner: belief.sway({}, owner, cuts[owner], hung[owner].values()) for owner in {*cuts, *hung}}
-    return {
-        owner
-        for owner, sway in sways.items()
-        if not (_SIGMAS * sway.sigma_m < _PROMISED_M and _SIGMAS * sway.sigma_rad < _PROMISED_RAD)
-    }
+    return {owner for owner, sway in sways.items() if breaks_promise(sway)}
+
+
+def breaks_promise(sway: Sway) -> bool:
+    """Given what one sigma of a move by unknown path does to the answers."""
+    return not (_SIGMAS * sway.sigma_m < _PROMISED_M and _SIGMAS * sway.sigma_rad < _PROMISED_RAD)
