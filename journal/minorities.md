@@ -44,3 +44,27 @@ A life that was told of terms which it had forgotten sealed everything until it 
 
 Three robots drove for 360 s, with a death at 40 s, a wipe at 60 s and three restarts. Flooded terms fell from 63 to 26, and raw records from 83 to 46. All of the wiped robot's path after 75 s is in the shared sum, where none was.
 What remains is its backlog, and [what any death leaves](joining-after-restarts.md#what-a-death-still-leaves). If every living peer is parked, nothing shows the shift's age, and the doubt lasts until one drives.
+
+## A harder draw
+
+The aim then passed 30 seeds in a row, at 40 s of CPU each. Many of its schedules have no closures, no lost disk or no death. So we drew shifts of 110 or 170 s in which there are always closures, the robot always forgets,
+and it dies four times in five. Those cost 12 s each, and 13 of the first 320 or so failed. Their seeds begin at 130000. No aim draws them, so they are frozen in `minorities.json`.
+
+| seed | lost | cause | now |
+| --- | --- | --- | --- |
+| 130033 | a step | the chain of links stopped before a summed stretch that ends at raw path which is in use | that stretch is a link too |
+| 130039 | five | the same, and a link was a relic that nothing names. Our first version also took a stretch's first conditional for the start of the path | such relics are offered to stand-ins, and that start is tested as a loose end |
+| 130005 | two closures | a conditional whose hold has faded states no fading, so as a rough pin it counted as wholly unknown | it counts an eighth, for the distant pins to which it isn't chained |
+| 130080 | 34 | one telling's raw piece was kept out by the other's raw piece, and not by a sum. Receipts saw no cost | that is a cost, and the stretch that gives way includes it |
+| 130089 | 181 | both lives sent a piece with one start to one sum. The shorter was never added, but its receipt was lifted, and then hid the longer | the longer gets its receipt too |
+| 130129 | a step | its pin ended a raw piece that was summed only in part | such a piece gives a rough pin at its summed end |
+| 130263 | two closures | a boundary grew, and waited a moment for its new needs. The relics that needed it were of no use just then, and were dropped for good | a relic term stays while its owner has measurements in a side that waits |
+| 130160 | none, but a pose was 1.3 mrad off | a healthy robot had issued its terms again, raw. Beliefs kept the terms as relics, for closures with a dead peer. Its own poses still hung from the raw cuts | they hang from the terms that the belief uses. Without the cuts' pins as well, a restart changed a variance by 5.6% |
+| 130150, 130245 | two joints, three closures | the guard on rough pins refused bounds of 0.32 mrad and 8%, and of 0.23 mrad and 5.2% | see below |
+
+Each change was tried by itself on its seed, on top of those before it. We saved the whole virtual fleet just before the groups met, so that a replay took 3 to 10 s.
+
+**One guard for one error.** A rough pin and an [unsure pin](short-logs.md) both lack the path beyond a log's end. The first was refused if four sigmas of that would break the promise, and the second if three would.
+Both now go by three. A rough pin was also refused if it had over 5% of any variance, though the missing path could only narrow that part. Only the share that is missed between unchained pins counts now.
+This makes the guard bolder. In 130150 the real error is 0.5 mm and 0.02 mrad, and the least sigma ratio is 1.04. Sharper closures are still left out, which is [a limit](limits.md).
+That proof needs about 2 mrad between two worlds, so a band remains in which a closure is left out without one.
