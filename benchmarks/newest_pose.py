@@ -44,18 +44,21 @@ def tunnel(tags, turns, rng):
 
 def loop(given):
     turns = groupby(tunnel(given.tags, HZ * given.seconds, np.random.default_rng(given.seed)), lambda x: x[0])
-    took_ms, reckoned_s = [], []
+    posts_ms, took_ms, reckoned_s = [], [], []
     with Fleet(robots=1) as fleet:
         (robot := fleet.robot(0)).post(m for _, m in next(turns)[1])
         fleet.wait_until_settled(600)
         began_s = time.perf_counter()
         for turn, batch in turns:
             time.sleep(max(began_s + turn / HZ - time.perf_counter(), 0))
+            posted_s = time.perf_counter()
             robot.post(m for _, m in batch)
-            asked_s = time.perf_counter()
+            posts_ms.append(1e3 * ((asked_s := time.perf_counter()) - posted_s))
             reckoned_s.append(robot.pose().reckoned_s)
             took_ms.append(1e3 * (time.perf_counter() - asked_s))
         print(f"{len(robot.map().ids)} tags; median, p99 and most")
+    print("post, ms:", np.percentile(posts_ms, [50, 99, 100]).round(2))
+    print("both, ms:", np.percentile(np.add(posts_ms, took_ms), [50, 99, 100]).round(2))
     print("pose, ms:", np.percentile(took_ms, [50, 99, 100]).round(2))
     print("on odometry alone, s:", np.percentile(reckoned_s, [50, 99, 100]).round(2))
 
