@@ -263,13 +263,16 @@ class Auditor:
     def has_solved(self, evidence: Evidence) -> bool:
         return digest_of(evidence) in self._solved
 
+    def true_values(self, solution: Solution) -> TrueValues | None:
+        """With at least the poses of its robots."""
+        if self._truth is None and (known := self.truths(list(solution.variables.pose_ids))):
+            return TrueValues(known)
+        return self._truth
+
     def _compare(self, snapshots: Sequence[Snapshot], solution: Solution | None) -> list[Finding]:
         if solution is None:
             return [Finding(snapshot.robot, compared=False) for snapshot in snapshots]
-        truth = self._truth
-        if truth is None and (known := self.truths(list(solution.variables.pose_ids))):
-            truth = TrueValues(known)
-        one = partial(compare, solution=solution, truth=truth)
+        one = partial(compare, solution=solution, truth=self.true_values(solution))
         many = sum(len(s.landmarks.ids) + len(s.poses.ids) for s in snapshots) > _WORTH_FORKING
         # The first comparison computes the marginals, which the workers then inherit.
         return [one(snapshots[0]), *in_parallel(one, snapshots[1:], self._workers if many else 1)]

@@ -185,6 +185,8 @@ class ErrorBars(msgspec.Struct):
     unproven: int  # Of those, how many are under an upper bound, and were not solved for in time.
     clearances: int = 0  # Points of routes whose 95% clearance was compared,
     truly_clear: float | None = None  # and the share of them that truly have as much.
+    newest_poses: int = 0  # Those of `/v1/pose` and `/v1/robots` that have a truth,
+    newest_inside: int = 0  # and how many have it inside their 95% ellipse.
 
     @classmethod
     def of(cls, final: Sequence[Finding], earlier: Sequence[Finding]) -> "ErrorBars":
@@ -201,6 +203,8 @@ class ErrorBars(msgspec.Struct):
             sum(f.unproven for f in final),
             sum(f.clearances for f in earlier),
             sum(is_clear) / len(is_clear) if is_clear else None,
+            sum(f.scored for f in earlier if f.is_newest),
+            sum(f.inside for f in earlier if f.is_newest),
         )
 
 

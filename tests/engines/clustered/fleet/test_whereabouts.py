@@ -8,6 +8,7 @@ from msgspec.json import encode
 from msgspec.structs import replace
 from scipy.linalg import eigvalsh
 
+from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.queries import examine_queries
 from driftmap.audit.observed import Query
@@ -97,6 +98,19 @@ def test_it_finds_an_unsettled_robots_own_pose_far_outside_its_error_bars():
     (body := json.loads(query.body))["mean"][0] += 5.0
     [finding] = examine_queries(Auditor(table.logs.get), [Query(answer, "pose", json.dumps(body).encode())])
     assert "far outside" in finding.faults[0]
+
+
+@pytest.mark.parametrize("call", ["pose", "robots"])
+def test_it_finds_newest_poses_that_are_the_batchs_but_miss_the_truth(call):
+    source = open_source("demo", robots=2, seed=5, overrides={"duration_s": 10})
+    table, truth = Table(logs_in(source)).rest(), source.truth()
+    queries = [query for query in newest_queries(table, ask(table, 0)) if query.call == call]
+    [finding] = examine_queries(Auditor(table.logs.get, truth), queries)
+    assert finding.scored == 1 and promises.error_bars([finding]).held
+    for path in truth.poses.values():
+        path[max(path)][0] += 1.0
+    verdict = promises.error_bars(examine_queries(Auditor(table.logs.get, truth), queries))
+    assert verdict.held is False and "newest poses" in verdict.detail
 
 
 def overturned(own, news, dim, monkeypatch):
