@@ -106,7 +106,9 @@ def test_a_first_lifes_closures_outlast_their_sum(monkeypatch):
     assert not annulled  # The sum is sound, though the term that is subtracted has tags with two tracks.
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a protection_m of 5 mm is over 1.5 times the audit's")
-@pytest.mark.parametrize("seed", [80130, 82100])
+BESIDE_A_CLOSURE = pytest.mark.xfail(raises=AssertionError, reason="a closure's term has no stiffness")
+
+
+@pytest.mark.parametrize("seed", [pytest.param(80130, marks=BESIDE_A_CLOSURE), 82100])
 def test_a_small_protection_in_a_nearby_query_is_not_overstated(seed):
     require_no_violation(second_lives(seed))

@@ -28,19 +28,19 @@ _SEEN = int(Row.SEEN)
 
 @dataclass(frozen=True, slots=True, eq=False)
 class _Joined(Term):
-    """Its one message is the product of `factors`, each of which is restated on a tree of its own.
+    """Its one message is the product of those of `factors`, each of which is restated on a tree of its own.
 
     On a shared tree, a piece's landmarks could be measured from one that only its joint names. That one may
     move far, and the piece would be bent by the square of its move.
     """
 
-    factors: tuple[Gaussian, ...] = ()
+    factors: tuple[Term, ...] = ()
 
 
 def share_of(robot: int, term: Term) -> Share:
     account = account_of(robot, term.cover, term.needs, round(term.misfit), term.redundancy)
-    messages = term.factors if isinstance(term, _Joined) else term.messages
-    parts = [_table_of(message) for message in messages if len(message.landmarks)]
+    factors = term.factors if isinstance(term, _Joined) else (term,)
+    parts = [_table_of(m, len(x.needs) > 0) for x in factors for m in x.messages if len(m.landmarks)]
     return Share(account, rounded_term(tables.added(*parts), term.beside) if parts else WholeTable.empty())
 
 
@@ -65,7 +65,7 @@ def joined(term: PathTerm) -> Term:
         joint.beside, np.concatenate([joint.beside[:0], *(m.landmarks for m in piece.messages)])
     )
     noise = piece.misfit + joint.misfit, piece.redundancy + joint.redundancy
-    return _Joined(cover, product, needs, *noise, beside, tuple(messages))
+    return _Joined(cover, product, needs, *noise, beside, (piece, joint))
 
 
 def _rows_of(robot: int, ranges: Ints) -> Ints:
@@ -74,8 +74,8 @@ def _rows_of(robot: int, ranges: Ints) -> Ints:
     return rows
 
 
-def _table_of(message: Gaussian) -> WholeTable:
-    rows = rows_for(message)
+def _table_of(message: Gaussian, is_joint: bool) -> WholeTable:
+    rows = rows_for(message, is_joint)
     value, jacobian = coordinates.linearised(rows, np.arange(len(message.points)), message.points, message.up)
     rows, value, inverse = _with_pins(message, rows, value, np.linalg.pinv(jacobian))
     vector, rows = inverse.T @ message.vector, rows[:, [1, 0, 2, 3, 4]].copy()

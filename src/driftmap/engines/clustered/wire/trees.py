@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from driftmap.gaussian import coordinates
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row
 from driftmap.geometry.group import TINY
@@ -13,12 +14,21 @@ SHORT_M = 2.0  # The direction of a shorter edge is too uncertain to measure ang
 # if it is shorter than this arm, or makes a lower triangle than this with the next. See journal/rows.md.
 ARM_M, HEIGHT_M = 4.0, 2.0
 _LAST_RESORT = 1e6
+# A landmark that a piece holds no better than this may move far, and bend all that is measured from it by
+# the square of its move. The bend by a sigma may have so much χ². See journal/protection-levels.md.
+_LOOSE_M, _MOST_KINK = 0.02, 1e-5
+_LEAF_WEIGHT, _FAR_LESS = 100.0, 0.25
 _LENGTH, _ANGLE, _TORSION = int(Row.LENGTH), int(Row.ANGLE), int(Row.TORSION)
 
 
-def rows_for(message: Gaussian) -> Ints:
-    """The tree's rows and, if it has tilts, two vertical ones: the pitch and roll of its surest corner."""
-    points, rows = message.points, tree_rows(np.ascontiguousarray(message.points))
+def rows_for(message: Gaussian, is_joint: bool = False) -> Ints:
+    """The tree's rows and, if it has tilts, two vertical ones: the pitch and roll of its surest corner.
+
+    A joint's landmarks are held by the pieces beside it, so none is loose.
+    """
+    points, rows = message.points, tree_rows(message.points)
+    if message.information is not None and not is_joint:
+        rows = _around_loose(rows, points, message.information[: points.size, : points.size])
     if message.up is None or not len(corners := rows[rows[:, 0] == _ANGLE, 1:4]):
         return rows
     a, b, c = np.vstack([corners, corners[:, [0, 2, 1]]]).T
@@ -35,9 +45,41 @@ def rows_for(message: Gaussian) -> Ints:
     return np.vstack([rows, (_ANGLE, low, high, low, 0), (_TORSION, low, high, c[best], low)])
 
 
+def _around_loose(rows: Ints, points: Floats, information: Floats) -> Ints:
+    """Those rows, or else those of a tree whose loosest landmarks are leaves, if that bends far less."""
+    held, axes = np.linalg.eigh(np.einsum("iaib->iab", information.reshape(*points.shape, *points.shape)))
+    sigmas, names = held.clip(1 / SHORT_M**2) ** -0.5, np.arange(len(points))
+    roots, loose = axes * sigmas[:, None], names[sigmas[:, 0] > _LOOSE_M].tolist()
+
+    def kink(rows: Ints) -> float:
+        nominal, slopes = coordinates.linearised(rows, names, points)
+        inverse, total = np.linalg.pinv(slopes), 0.0
+        for at in loose:
+            move = np.outer(names == at, roots[at].sum(axis=1))
+            moved = coordinates.evaluate(rows, points + move, points.shape[1])[0]
+            bend = inverse @ (coordinates.difference(rows, moved, nominal) - slopes @ move.ravel())
+            own = (information @ bend).reshape(points.shape)[at] @ roots[at]
+            total += bend @ information @ bend - own @ own  # The loose one may give way.
+        return total
+
+    corners = sorted({*loose} & {*rows[rows[:, 0] == _ANGLE, 1].tolist()})
+    if not corners or (now := kink(rows)) < _MOST_KINK:
+        return rows
+    weights = (np.where(sigmas[:, 0] >= sigmas[at, 0], _LEAF_WEIGHT, 1.0) for at in corners)
+    best = min((tree_rows(points, each) for each in weights), key=kink)
+    return best if kink(best) < _FAR_LESS * now else rows
+
+
+def shortest_tree(points: Floats, weights: Floats | float = 1.0) -> Bools:
+    """Which points are joined: by the cheapest edge between two parts, again and again.
+
+    An edge's cost is multiplied by the weights of its ends.
+    """
+    return _cheapest_tree(np.ascontiguousarray(points), weights * np.ones(len(points)))
+
+
 @compiled
-def shortest_tree(points: Floats) -> Bools:
-    """Which points are joined: by the cheapest edge between two parts, again and again."""
+def _cheapest_tree(points: Floats, weights: Floats) -> Bools:
     count, dim = points.shape
     joined, part, squares = (
         np.zeros((count, count), np.bool_),
@@ -57,8 +99,8 @@ def shortest_tree(points: Floats) -> Bools:
         least, near, far = np.inf, 0, 0
         for a in range(count):
             for b in range(a):
-                if part[a] != part[b] and costs[a, b] < least:
-                    least, near, far = costs[a, b], a, b
+                if part[a] != part[b] and costs[a, b] * weights[a] * weights[b] < least:
+                    least, near, far = costs[a, b] * weights[a] * weights[b], a, b
         joined[near, far] = joined[far, near] = True
         part[part == part[far]] = part[near]
         for a, c in (near, far), (far, near):
@@ -70,20 +112,24 @@ def shortest_tree(points: Floats) -> Bools:
     return joined
 
 
-@compiled
-def tree_rows(points: Floats) -> Ints:
+def tree_rows(points: Floats, weights: Floats | float = 1.0) -> Ints:
     """As many rows as the points' shape has freedoms, naming them by their places.
 
     Each edge has a length. At each point, angles lead from its first neighbour to the others. In space the
     third and later neighbours have a torsion from the second, and so has each edge that goes on at both ends.
     """
-    joined, count = shortest_tree(points), len(points)
+    return _rows_of(shortest_tree(points, weights), points.shape[1] == 3)
+
+
+@compiled
+def _rows_of(joined: Bools, spatial: bool) -> Ints:
+    count = len(joined)
     first, second = np.full(count, -1), np.full(count, -1)
     for a in range(count):
         for b in range(count - 1, -1, -1):
             if joined[a, b]:
                 first[a], second[a] = b, first[a]
-    rows, spatial = [(0, 0, 0, 0, 0)][:0], points.shape[1] == 3
+    rows = [(0, 0, 0, 0, 0)][:0]
     for a in range(count):
         for b in range(count):
             if not joined[a, b]:
