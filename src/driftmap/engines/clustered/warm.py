@@ -51,6 +51,7 @@ def _run_two_robots() -> None:
     engines[0].joint([0], [50], 60)
     engines[0].landmarks()
     engines[0].evidence()
+    engines[0].robots()
 
 
 def _fed(robot: int, log: list[Measurement]) -> ClusteredEngine:

@@ -13,16 +13,16 @@ from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.queries import examine_queries
 from driftmap.audit.observed import Query
 from driftmap.engines.clustered.wire.states import State
-from driftmap.engines.clustered.wire.whereabouts import Whereabouts
+from driftmap.engines.clustered.wire.whereabouts import UP, Whereabouts
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
-from driftmap.model.measurements import Odometry, PosePrior, Sighting, Start, Survey
+from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, Start, Survey
 from driftmap.outliers.map_graph import MapGraph
 from driftmap.robot.errors import Refusal
 from driftmap.robot.queries import FixQuery, PosesQuery, RobotsQuery
 from driftmap.virtual import VirtualFleet
 from driftmap.virtual.questions import ask, newest_queries, wide_newest_poses
-from driftmap.virtual.trial import Trial
+from driftmap.virtual.trial import Trial, case_for
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, demo, logs_in, renumbered
 from tests.virtual.test_search import cases_in
@@ -176,6 +176,13 @@ def test_a_peers_newest_pose_is_not_too_wide_beside_a_twin_tag():
     assert not [*wide_newest_poses(trial.fleet)]
 
 
+def test_nor_in_space_among_tags_that_are_close_together():
+    log = [m for m in case_for(9900027).world.source().measurements(2) if not isinstance(m, Closure)]
+    table = Table({0: renumbered(log), 9: []}).rest()
+    assert_judged_right(table)
+    assert not [*wide_newest_poses(table)]
+
+
 def moved(log, tag, from_pose, by_m):
     def seen(m):
         group = GROUPS[len(m.value)]
@@ -237,6 +244,20 @@ def test_with_biased_sensors_the_ellipses_of_the_newest_pose_hold_the_truth():
 @pytest.mark.parametrize("t", [0.0, 0.15000000000000002, -3.5, 1.8e9 + 0.123456, 1e300, -1e300, 5e-324])
 def test_a_time_crosses_the_radio_unchanged(t):
     state = State({}, shift_s=min(max(int(t), 0), 2**62), where=Whereabouts(2**63 - 1, t, 2**35))
+    assert State.from_bytes(state.to_bytes(), with_where=True) == state
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize(("pin", "tags"), [(None, (2**63 - 1, 0, 7)), (0, ()), (5, (9, 4, UP)), (5, (UP,))])
+def test_so_does_all_else_in_a_word(dim, pin, tags):
+    dof, seen = GROUPS[dim].dof, (900, 0, 2**40)[: len(tags) - (UP in tags)]
+    said = Whereabouts(
+        2**62, 1.0, -5, (-(2**40), 0, 3) * (dim - 1), (-9, 31, 400) * (dim - 1), tags, pin=pin, seen=seen
+    )
+    said = said._replace(
+        skews=(*range(dof * (dof - 1) // 2),), gains=(*range(-dof * len(said.free(dim)), 0),)
+    )
+    state = State({800: 1}, where=said)
     assert State.from_bytes(state.to_bytes(), with_where=True) == state
 
 

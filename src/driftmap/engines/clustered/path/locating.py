@@ -22,6 +22,7 @@ SHARE = 0.25
 _LEFT_OUT_M = 0.002  # In sigma: a fifth of what is promised.
 _MOST_TURN = 2.4  # From the frame to the pose. At π a rotation vector jumps.
 _NUDGE = 1e-3  # In sigmas.
+_FINEST = 5  # Halvings of the gains' step. A shape that needs many tags is loose, and their gains are small.
 
 
 def newest_issued(store: Store, issued: Issued) -> int | None:
@@ -58,10 +59,11 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
     above = wire.LEVER_M * (ups @ group.rotation(frames)).reshape(len(ups), -1)
     bare, seen = bare._replace(pin=int(window.poses[0]) if window.first_pinned else None), 0 * order
     np.maximum.at(seen, window.chain.tracks, window.chain.sightings.seqs)
-    for count in range(0 if window.first_pinned else group.dim, len(order) + 1):
+    counts = range(0 if window.first_pinned else group.dim, len(order) + 1)
+    for count, finer in *((n, min(max(n - 3, 0), _FINEST)) for n in counts), (len(order), _FINEST):
         said = bare._replace(tags=(*window.landmarks[order[:count]].tolist(), *[wire.UP] * ups.shape[1]))
         some = np.hstack([places[:, : count * group.dim], above])
-        said = _with_gains(window, said, some, stated)
+        said = _with_gains(window, said._replace(finer=finer), some, stated)
         offsets = stated - some @ said.slopes(group).T
         left_out = (offsets[1:] - offsets[0]) / _NUDGE
         if np.linalg.norm(left_out, axis=0).max() <= _LEFT_OUT_M:
@@ -107,7 +109,9 @@ def _with_gains(window: Window, said: Whereabouts, places: Floats, stated: Float
     moves = (places[1:] - places[0]) @ said.free(window.group.dim).T / _NUDGE
     normal = moves.T @ moves + (_LEFT_OUT_M / 4) ** 2 * np.eye(moves.shape[1])
     gains = np.linalg.solve(normal, moves.T @ (stated[1:] - stated[0]) / _NUDGE).T
-    return said._replace(gains=tuple(np.rint(gains / wire.GAIN_STEP).astype(int).ravel().tolist()))
+    return said._replace(
+        gains=tuple(np.rint(gains * 2**said.finer / wire.GAIN_STEP).astype(int).ravel().tolist())
+    )
 
 
 def _with_noise(

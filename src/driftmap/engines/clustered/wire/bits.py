@@ -5,7 +5,7 @@ k bits. A longer one is a 0 for each further bit, a 1, and its bits below the le
 the k that makes the column shortest, so a column should hold numbers of one size.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -53,6 +53,30 @@ def dense(column: Ints, length: int) -> Ints:
     (zeros, values), out = column.reshape(-1, 2).T, np.zeros(length, dtype=np.int64)
     out[np.cumsum(((zeros << 1) ^ (zeros >> 63)) + 1) - 1] = values + (values >= 0)
     return out
+
+
+def pack_fields(fields: Iterable[tuple[Iterable[int], int]]) -> bytes:
+    """Numbers whose count and order the reader knows. A negative order is for signed ones."""
+    numbers = [(number, order) for some, order in fields for number in some]
+    out, at = np.zeros(17 * len(numbers), dtype=np.uint8), 0
+    for number, order in numbers:
+        at = _put(out, at, np.uint64(_folded(number, order < 0)), abs(order))
+    return out[: (at + 7) >> 3].tobytes()
+
+
+class Fields:
+    """Reads those."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data, self._at = np.frombuffer(data, dtype=np.uint8), 0
+
+    def take(self, count: int, order: int) -> tuple[int, ...]:
+        numbers = []
+        for _ in range(count):
+            number, self._at = _get(self._data, self._at, abs(order))
+            folded = int(number)
+            numbers.append((folded >> 1) ^ -(folded & 1) if order < 0 else folded - (folded >> 63 << 64))
+        return (*numbers,)
 
 
 @compiled

@@ -5,18 +5,28 @@ tags span. It may follow the places of some tags in that frame, by gains. A turn
 makes at `LEVER_M`, since a milliradian is promised where a centimetre is.
 """
 
+from collections.abc import Iterable
+from itertools import accumulate
+from operator import add, sub
 from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.engines.clustered.wire.bits import Fields, pack_fields
 from driftmap.engines.clustered.wire.rounding import TICKS_PER_S, above_diagonal, gaps, pose_from_flat
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
 
 LEVER_M, STEP_M = 10.0, 0.002
-GAIN_STEP, SKEW_STEP, SIZES_PER_OCTAVE = 1 / 32, 1 / 16, 16
+GAIN_STEP, SKEW_STEP, SIZES_PER_OCTAVE = 1 / 16, 1 / 16, 16
 UP = -1  # As the last tag: a point that is `LEVER_M` straight above the frame's origin, for path with tilts.
 _LATEST_MS = 2**53
+_BEAT_MS = 50  # Most poses' times are multiples of it.
+_USUAL_TICKS = 1_850_000_000 * TICKS_PER_S
+_USUAL_SIZES = {3: (32, 32, 52), 6: (32, 32, 32, 52, 52, 52)}
+# The usual bits of each field, as `pack_fields` takes them. Headers for so few numbers would add a third.
+_COUNT, _POSE, _TICKS, _BEATS, _REST, _BACK = 1, 13, -31, -6, -1, 6
+_OFFSET, _SIZE, _TAG, _GAP, _AGO, _SKEW, _GAIN = -10, -2, 12, -2, -2, -2, -2
 Numbers = tuple[int, ...]
 
 
@@ -59,6 +69,7 @@ class Whereabouts(NamedTuple):
     gains: Numbers = ()  # By the pose's coordinate, then by the tags' coordinates that the frame leaves free.
     pin: int | None = None
     seen: Numbers = ()  # The seq of each tag's last sighting, which says which of two places is meant.
+    finer: int = 0  # How often the gains' step is halved.
 
     @property
     def taken_s(self) -> float:
@@ -72,35 +83,62 @@ class Whereabouts(NamedTuple):
     def slopes(self, group: Group) -> Floats:
         free = self.free(group.dim)
         gains = np.reshape(self.gains or np.zeros(group.dof * len(free)), (group.dof, len(free)))
-        return GAIN_STEP * gains @ free
+        return GAIN_STEP * 0.5**self.finer * gains @ free
 
-    def columns(self, shift_s: int, seq: int) -> list[list[int]]:
+    def to_bytes(self, shift_s: int, seq: int) -> bytes:
         """The time is exact: it is in milliseconds, and then in the last bits that differ."""
         ms = round(min(max(1000 * self.t, -_LATEST_MS), _LATEST_MS))
-        last_bits = np.diff(np.array([ms / 1000, self.t]).view(np.int64)).tolist()
-        tags, since_ms = gaps(self.tags).tolist(), min(1000 * shift_s + 1000, _LATEST_MS) - ms
-        columns = [
-            [self.pose, since_ms, *self.offset, *tags[:1]],
-            [self.ticks],
-            [*last_bits, *self.sizes, *tags[1:]],
-            [seq - seen for seen in self.seen],
-            [*self.skews],
-            [*self.gains],
-            [] if self.pin is None else [self.pose - self.pin],
+        last_bits = int(np.ediff1d(np.array([ms / 1000, self.t]).view(np.int64))[0])
+        beats, rest = divmod(min(1000 * shift_s, _LATEST_MS) - ms, _BEAT_MS)
+        head: list[tuple[Iterable[int], int]] = [
+            ([self.pose], _POSE),
+            ([self.ticks - _USUAL_TICKS], _TICKS),
+            ([beats], _BEATS),
+            ([rest, last_bits], _REST),
         ]
-        while not columns[-1]:
-            columns.pop()
-        return columns
+        head.append(([len(self.offset) // 3], _COUNT))
+        if not self.offset:
+            return pack_fields(head)
+        tags, back = (
+            gaps(self.tags[: len(self.seen)]).tolist(),
+            [] if self.pin is None else [self.pose - self.pin],
+        )
+        body: list[tuple[Iterable[int], int]] = [
+            ([len(back), int(UP in self.tags), self.finer], 0),
+            ([len(tags)], _COUNT),
+            (back, _BACK),
+            (tags[:1], _TAG),
+            (tags[1:], _GAP),
+            ([seq - seen for seen in self.seen], _AGO),
+            (self.offset, _OFFSET),
+            (map(sub, self.sizes, _USUAL_SIZES[len(self.sizes)]), _SIZE),
+            (self.skews, _SKEW),
+            (self.gains, _GAIN),
+        ]
+        return pack_fields([*head, *body])
 
     @classmethod
-    def of_columns(cls, columns: list[list[int]], shift_s: int, seq: int) -> "Whereabouts":
-        (pose, since_ms, *large), (ticks,), (last_bits, *small) = columns[:3]
-        ago, skews, gains, back = (columns + [[]] * 4)[3:7]
-        rounded = np.array([(min(1000 * shift_s + 1000, _LATEST_MS) - since_ms) / 1000])
-        t, dof = (rounded.view(np.int64) + last_bits).view(np.float64).item(), len(large) // 3 * 3
-        tags = np.cumsum(np.array(large[dof:] + small[dof:], np.int64)).tolist()
-        numbers = (*large[:dof],), (*small[:dof],), (*tags,), (*skews,), (*gains,)
-        return cls(pose, t, ticks, *numbers, pose - back[0] if back else None, (*(seq - n for n in ago),))
+    def from_bytes(cls, body: bytes, shift_s: int, seq: int) -> "Whereabouts":
+        take = Fields(body).take
+        pose, ticks, beats, rest, last_bits, thirds = (
+            take(1, x)[0] for x in (_POSE, _TICKS, _BEATS, _REST, _REST, _COUNT)
+        )
+        rounded = np.array([(min(1000 * shift_s, _LATEST_MS) - _BEAT_MS * beats - rest) / 1000])
+        said = cls(pose, (rounded.view(np.int64) + last_bits).view(np.float64).item(), ticks + _USUAL_TICKS)
+        if not (dof := 3 * thirds):
+            return said
+        (pins, ups, finer), (count,) = take(3, 0), take(1, _COUNT)
+        back, steps = take(pins, _BACK), take(min(count, 1), _TAG) + take(count - 1, _GAP)
+        said = said._replace(
+            pin=pose - back[0] if back else None,
+            tags=(*accumulate(steps), *[UP] * ups),
+            seen=tuple(seq - ago for ago in take(count, _AGO)),
+            finer=finer,
+            offset=take(dof, _OFFSET),
+            sizes=tuple(map(add, take(dof, _SIZE), _USUAL_SIZES[dof])),
+            skews=take(dof * (dof - 1) // 2, _SKEW),
+        )
+        return said._replace(gains=take(dof * len(said.free(thirds + 1)), _GAIN))
 
 
 def placed(group: Group, frames: Floats, points: Floats, offsets: Floats, slopes: Floats) -> Floats:
