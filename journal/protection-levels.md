@@ -62,11 +62,29 @@ I set the robot's move under each anchor beside the batch's, in six failing sche
 | --- | --- | --- | --- |
 | 60311, 80154 (`second-lives`), 9102842 | 1.5, 2.9 mm; 1.5, 3.5; 35, 24 | An old disk leaves out the poses that its lost measurements would move, but looked for them only back to the last raw step or pin. Poses before that had up to 1.8 times the batch's sigma | **fixed**. These were the only ones that were too small by over 1 mm |
 | 80130 (`second-lives`) | 4.4, 2.7 mm | A closure joins the pose asked about to one five steps from a peer's prior. It is a force, and so has no stiffness in the belief. The batch without such closures gives 4.4 too | open |
-| 9102761, 9400011 | 11.8, 6.1 mm; 1.0, 0.07 | The tags' joint sigmas are up to 0.6% from the batch's, either way, however fine the rounding. What is left is that a term is linearised once, at its own fit | open |
+| 9102761, 9400011 | 11.8, 6.1 mm; 1.0, 0.07 | The tags' joint sigmas are up to 0.6% from the batch's, either way, however fine the rounding. What is left is that a term is linearised once, at its own fit | **fixed**, as below |
 
 A level is about five sigmas times a correlation, so the last two leave it unknown by up to a tenth of a sigma. They have been seen over a millimetre only on the cautious side, but nothing makes that so.
 Of 13,061 levels in 85 fresh schedules, the lowest was 0.027 mm under the batch's, and the highest 0.55 mm over 1.5 times it.
 I tried to build two worlds that differ only in the sigma of a closure with no force. Every closure that moved a level by over 0.3 mm was promoted, so that proves no limit.
+
+### A loose tag inside a term's tree
+
+Seed 82100 has one robot and 82 measurements. A tag with three sightings is surveyed 20 cm from where they put it, and the term's tree measures the next tag from that one. With the surveys moved onto the term's own fit,
+the level fell from 4.3 to 0.5 mm, against the batch's 0.7. In 9102761 it fell from 11.7 to the batch's 6.1. So the level was true of the robot's mean: under a fault that passes, that moved by 10 mm, and the batch's by 0.1.
+
+| tried | 82100, 9102761, 9400011, in mm (batch: 0.7, 6.1, 0.07) | bytes of 8 robots in `levels` |
+| --- | --- | --- |
+| as it was | 4.3, 11.7, 1.0 | 1.48 MB |
+| eight more bits; or the pose's gains at the term's own fit | the first two are as they were | |
+| every tag that is looser than 5 cm is a leaf | 0.8, 5.9, 1.0 | 1.68 MB, and 1.98 at 3 cm. Its low triangles keep more path raw. I first blamed the joints, wrongly |
+| edges weighed by their ends' variances, if that tree bends far less | no gain in 9102761 | 1.42 MB |
+| **the loosest tags are leaves, if that tree bends the others a quarter as much** | 0.8, 6.1, passes | 1.42 MB, with 356 raw records for 337 |
+
+The bend is the χ² that a loose tag's move of one sigma puts on the other tags. Counting its own share hid all difference between the trees. The rule changed 19 of 314 trees in `levels`, for 0.8% of the CPU,
+and none of 307 in `underfold`, for 0.2%. Each is one seed.
+
+Seed 80130 is still open, at 5.5 mm where 5.0 is allowed. A closure's stiffness would need the gains of the peer's pose, which no robot but that peer has.
 
 ## What it costs
 

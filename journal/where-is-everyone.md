@@ -43,7 +43,29 @@ Schedule 9302211 was of another kind. Its solve believed a moved tag, and the pe
 though [its ages need not show that](check-of-changed-judges.md#still-open-after-this-check). The judge had compared it with the batch over other evidence. It now holds such a pose to the batch over that solve's evidence and the robot's own log since, and skips none.
 In 85 fresh schedules, most with false measurements, 2,393 looks at both calls found no failure, and none needed that second batch.
 
-### The 5 ms are still missed
+### Peers' news
+
+That judge was too lenient, and its second batch is gone again. A peer's surveys that refuted a prior left the pose 3 m off, with 0.14 of the batch's sigma.
+
+| option | why it was or wasn't taken |
+| --- | --- |
+| wait for a solve whenever there is news | Reasoned only. The call may not wait, and a solve of 7,387 tags takes 0.3 s |
+| widen by all that unread news could do | Reasoned only. That has no bound for 86% of places in `shift`, and a working fleet always has unread news |
+| solve at each piece of news | Reasoned only. It takes a core for each robot, asked or not |
+| **read peers' surveys when the pose is asked for, and say that there is other news** | Built. A robot that nobody asks only keeps references to those records |
+
+The surveys are gated as the robot's own are. Ten loose ones may each pass and together reject a prior, so one rigid motion is fitted to their gaps and tested too. One that supersedes widens the pose even if it agrees,
+since it may replace a sharper one. A step's solve could also replace that of a later query, if the step had waited for the disk. Hand-overs are now numbered.
+
+**What is left.** A peer's prior reaches this robot only through sums, by a chain that may cross the mine, and to follow that is to solve. So until the next solve, such news can leave the pose too tight.
+The answer then has `unsolved_news`. That is a limit of time and not of information, so it is no proof of the kind in [limits](limits.md), and the judge doesn't excuse it.
+
+The check had made each unasked solve dearer. On a disk from minute 15 of `underfold`, a solve takes 305 ms, the widened map 6.5 ms more, and the evidence 2.8 ms. The check now takes the plain marginals,
+which the solve has already, and gathering them takes 0.8 ms. So it had cost 3% of a solve, and can't explain a much dearer fleet.
+
+The audit now sets settled robots' newest poses beside the truth too, by the test that final snapshots get. Unsettled ones are held to the batch, and only a pooled test holds `/v1/pose` to the truth in mid-shift.
+
+### The 5 ms
 
 I took the tail for waits on the interpreter, and that was mostly wrong. All of this is from three cores of a busy machine.
 
@@ -54,7 +76,10 @@ I took the tail for waits on the interpreter, and that was mostly wrong. All of 
 | the longest that a step or solve holds it, with 402 tags | 3.2 ms of CPU; holds of over 1 ms are 3% of its time |
 | `/v1/pulse` in the same place in the loop, with 7,502 tags | 0.74 ms in the median and 4.9 at p99, where `/v1/pose` has 3.0 and 9.0 |
 
-The carry is about a thousand small Python and NumPy calls, which take 0.7 ms in a tight loop and over 2 ms once in 50 ms. One compiled kernel for it is the next thing to try, on a quiet machine.
+The carry is about a thousand small Python and NumPy calls, which take 0.7 ms in a tight loop and over 2 ms once in 50 ms. One compiled kernel for it has not been tried.
+
+If the pose has been asked for since the last post, the next post now does the carry before it replies. With 7,502 tags the call went from 3.2 ms in the median and 9.0 at p99 to 1.2 and 3.9, in one run each, and the machine was busier in the first.
+The work has only moved: such a post takes 6.3 ms in the median and 20 at p99, of which the carry is about 2. A planner that is apart from the feed gains, and one loop that does both gains nothing.
 
 ## Peers' poses
 
@@ -92,6 +117,21 @@ In 3D the rounding of the noise could take a word past 1.5 with nothing false at
 | 1/4; 4 (before) | 80.3 | 1.29, 1.37 |
 | 1/8; 8 | 82.7 | 1.14, 1.21 |
 | **1/16; 16** | 85.5 | 1.07, 1.11 |
+
+### The bytes at 400 robots
+
+The 4.7% was at 40 robots. At 400, each robot passes on 27 words a second, and 32 early in the shift. These are 120 words of 20 robots in `underfold`. The shares are worked out for 400 robots, from the main job's 7.38 kB a robot-second.
+
+| coding | bytes of a word | more bytes than without words |
+| --- | --- | --- |
+| six columns, each with a header | 34.4 | 14% |
+| fields of known count and order | about 25.5 | 10.5% |
+| **and gains in steps of 1/16, and times from a nearer epoch** | 24.2 | 10.0%, and 13% early in the shift |
+
+A coarse word for a moving robot would save about 6 bytes more, but a dead robot's last pose would then miss the centimetre.
+
+Rounded gains had a fault of their own. With tags 1.5 m apart in 3D (seed 9900027), a word took 53 tags whose gains nearly all rounded to zero. It was 1.65 times too wide with steps of 1/32, and 2.45 times
+and 10.6 mm off with 1/16. The step now halves with each tag beyond three, up to five times. That word takes 18 tags, and is 1.11 times as wide.
 
 ## Times of poses
 

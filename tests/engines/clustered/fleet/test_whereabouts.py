@@ -16,7 +16,7 @@ from driftmap.engines.clustered.wire.states import State
 from driftmap.engines.clustered.wire.whereabouts import UP, Whereabouts
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
-from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, Start, Survey
+from driftmap.model.measurements import Odometry, PosePrior, Sighting, Start, Survey
 from driftmap.outliers.map_graph import MapGraph
 from driftmap.robot.errors import Refusal
 from driftmap.robot.queries import FixQuery, PosesQuery, RobotsQuery
@@ -176,11 +176,9 @@ def test_a_peers_newest_pose_is_not_too_wide_beside_a_twin_tag():
     assert not [*wide_newest_poses(trial.fleet)]
 
 
+@pytest.mark.long
 def test_nor_in_space_among_tags_that_are_close_together():
-    log = [m for m in case_for(9900027).world.source().measurements(2) if not isinstance(m, Closure)]
-    table = Table({0: renumbered(log), 9: []}).rest()
-    assert_judged_right(table)
-    assert not [*wide_newest_poses(table)]
+    assert Trial(case_for(9900027), "clustered").run().violation is None
 
 
 def moved(log, tag, from_pose, by_m):
