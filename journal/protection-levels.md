@@ -85,6 +85,8 @@ The bend is the χ² that a loose tag's move of one sigma puts on the other tags
 and none of 307 in `underfold`, for 0.2%. Each is one seed.
 
 Seed 80130 is still open, at 5.5 mm where 5.0 is allowed. A closure's stiffness would need the gains of the peer's pose, which no robot but that peer has.
+Seed 9930011 seems to be of that kind, and errs on the unsafe side: 1.8 mm, where the batch has 3.9. Two closures are forces within four steps of its pose, and only one prior's move is far off.
+It passes with the old trees, and I have not shown that this is by timing alone.
 
 ## What it costs
 
