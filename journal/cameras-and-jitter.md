@@ -24,6 +24,11 @@ Twelve crowded shifts with biased wheels named nobody.
 - **Revising the number both ways** uncovered the earlier path after a repair, by 21 sigma. It now only grows.
 - **The old test of robots that meet late** settled at 36 s, and its links came up at 60 s. So it tested a lone robot. It now waits for the meeting.
 
+**A sound camera was blamed** in `deep` (20 vehicles, 200 s, seed 83105), and two robots' poses had 1.54 times the need. The truth was 2 cm off where they covered 29, so the audit was right.
+The three vehicles of that level repeat it in 45 s of CPU, where the whole shift takes 37 minutes. We suspected a term that lacked its bias. But one robot had published a stretch on the strength of one gap, which was 71 mm or 6 sigma too long.
+That fit began in an untagged tunnel, so taking out the gyro's bias turned its tags about the first pose. The turn was made to first order, which lengthens every gap by θ² / 2. The false stretch then shrank the map, and a second robot blamed its camera too.
+A gap now takes only the part of the move that is along it. The three robots' poses go from 1.46 to 1.54 times the batch's sigma, to 1.13 to 1.15. The whole shift was not run again.
+
 ## Odometry that understates its noise
 
 Tags show that slowly: 8 of 18 drives of 70 m were 8 to 15 sigma off. We had taken that for a limit. But the steps themselves differ from each other by ten times their sigma, on every axis alike, and no vehicle shakes so.

@@ -196,12 +196,13 @@ def _gaps(fit: Fit, giving: Giving, scale: float) -> list[Gap]:
     lengths = np.linalg.norm(gaps := fit.points[one] - fit.points[other], axis=1)
     moves, spread = giving.of(np.eye(fit.points.size))
     of_errors = np.linalg.inv(giving.moments[:-1, :-1] + scale * np.diag(likely**-2))
-    points = fit.points + (moves @ np.append(-of_errors @ giving.moments[:-1, -1], 1)).reshape(count, dim)
+    shifts = (moves @ np.append(-of_errors @ giving.moments[:-1, -1], 1)).reshape(count, dim)
     blocks = (spread + moves[:, :-1] @ of_errors @ moves[:, :-1].T).reshape(count, dim, count, dim)
     of_gaps = blocks[one, :, one] + blocks[other, :, other] - 2 * blocks[one, :, other]
     squares = scale * np.einsum("ni,nij,nj->n", gaps, of_gaps, gaps)
     best, tags = (lengths**4 / np.maximum(squares, TINY)).argmax(), fit.chain.landmarks.tolist()
-    fitted_m = np.linalg.norm(points[one] - points[other], axis=1).tolist()
+    # Only along each gap, since a turn that is taken to first order would lengthen it.
+    fitted_m = (lengths + (gaps * (shifts[one] - shifts[other])).sum(axis=1) / (lengths + TINY)).tolist()
     return [
         ((tags[one[at]], tags[other[at]]), fitted_m[at], float(squares[at] / lengths[at] ** 2))
         for at in (best, *np.flatnonzero(other == one + 1)[:: 1 + count // _GAPS])
