@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.linalg import block_diag, null_space
+from scipy.linalg import block_diag, null_space, pinv
 from scipy.sparse import csc_array
 from scipy.spatial import KDTree
 
@@ -20,6 +20,7 @@ from driftmap.outliers.gating.strain import Strained
 COVERED = 3.0
 ANYWHERE = 1e10  # Metres or radians. No measurement may state so large a sigma.
 MOST_RIVALS, MOST_STRAINED = 8, 32
+NO_EFFECT = 1e-6  # In sigmas of one claim, for a sigma of another.
 _ALONE = 0.999  # Of the hold on an axis.
 _FULL_SWING_RAD = 2.0  # As a twist, it moves a point as far as any turn does.
 _LONGEST_LEVER_M = 1e5  # A move with less turn in it is a shift, and has no bound.
@@ -60,7 +61,7 @@ class OtherAnswers:
             free = _least_strained(held.T @ response) if len(kept) > 1 else np.eye(held.shape[1])
             for rival in rivals[_spread(len(rivals), MOST_RIVALS), None]:
                 jacobian, residual = solution.whitened(rival)
-                gives.append(free @ np.linalg.lstsq(jacobian @ response @ free, -residual, rcond=1e-9)[0])
+                gives.append(free @ _give(jacobian @ response @ free, residual))
             if gives:
                 gives += [gives[0] + swing for swing in _swings(solution, held, response, rivals)]
                 self._forces.append((held, np.column_stack(gives)))
@@ -109,6 +110,11 @@ class OtherAnswers:
         return farthest
 
 
+def _give(effects: Floats, residual: Floats) -> Floats:
+    """The least that takes away as much of the residual as any can. Rounding is no effect."""
+    return np.asarray(-pinv(effects, atol=NO_EFFECT, rtol=1e-9) @ residual)
+
+
 def _least_strained(predicted: Floats) -> Floats:
     """Columns of gives that strain the rest alike, so that claims which hold one part give way together."""
     shares, axes = np.linalg.eigh(predicted)
@@ -120,7 +126,7 @@ def yielding(state: State, kept: Ints, rivals: Ints) -> Strained:
     solution, claims = state.solution, state.candidates.claim
     response = solution.sigma.times(solution.whitened(claims[kept])[0].T.toarray(order="C"))
     jacobian, residual = solution.whitened(claims[rivals])
-    return Strained(claims[kept], np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0][None])
+    return Strained(claims[kept], _give(jacobian @ response, residual)[None])
 
 
 def swinging(solution: Solution, anchor: int, span_m: float) -> Strained:

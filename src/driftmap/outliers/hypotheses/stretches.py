@@ -22,6 +22,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, FOLLOWER, RUN_M, STEP, TIE, prices
 from driftmap.outliers.gating.growth import Growth
 from driftmap.outliers.gating.strain import Strained, freed_of, strained
+from driftmap.outliers.hypotheses.conflicts import NO_EFFECT
 from driftmap.outliers.structure import forest
 from driftmap.outliers.structure.trilateration import spread
 
@@ -34,7 +35,6 @@ _CREEP_M = 0.02  # The most that a stand shows in a step, however wide its noise
 _NEIGHBOURS = 8
 _ALIKE = 0.25  # Of their size: by how much two errors that agree may differ.
 _RIGID = 0.01  # Of the distance between two surveys: by how much the path may drift besides.
-_NO_EFFECT = 1e-6  # In sigmas of one claim, for a sigma of another.
 _MOST_SLIP, _DEEPEST_M = 2.0, 4000.0  # In lengths of its stretch; and of a shaft.
 _UNLUCKY = 1e-4  # The share of true slips and lifts that fit too badly to count as such.
 _NONE = np.empty(0, dtype=np.int64)
@@ -80,7 +80,7 @@ def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
     dim, dof = solution.problem.group.dim, solution.problem.group.dof
     jacobian, residual = solution.whitened(opposed)
     effects = _effects(solution, jacobian, series)
-    effects[np.abs(effects).max(axis=(1, 2)) < _NO_EFFECT] = 0
+    effects[np.abs(effects).max(axis=(1, 2)) < NO_EFFECT] = 0
     shifts = roots_of(solution, series)[:, :, :dim]
     best, shifted = np.linalg.pinv(effects, rcond=1e-9), shifts @ np.linalg.pinv(effects @ shifts, rcond=1e-9)
     held, found = solution.predicted(series[:, None])[:, :dof, :dof], []

@@ -1,5 +1,6 @@
 """Wheels spin smoothly for a few steps, where sightings are too few to place every pose."""
 
+import numpy as np
 import pytest
 
 from driftmap.model.measurements import Sighting
@@ -16,3 +17,13 @@ def test_the_steps_are_a_conflict_and_every_pose_is_covered_in_the_mines_frame(d
     named = {seq for each in table.status(0).conflicts for side in each.values() for _, seq in side}
     assert named & set(ride.false_steps) and ride.misses(table) < 3.5
     assert set(table.engine(0).poses(0, len(ride.path), 1).frames) == {"mine"}
+
+
+@pytest.mark.parametrize(("dim", "steps", "seed"), [(2, 8, 0), (2, 8, 2), (2, 10, 1), (3, 6, 3), (3, 8, 4)])
+def test_a_longer_spin_beside_one_tag_is_covered_and_widens_nothing_before_it(dim, steps, seed):
+    ride = Ride("spin", dim, steps, "nothing", pace_m=0.05, before=200, after=200, reach_m=4.4, seed=seed)
+    table = ride.table().rest()
+    sigmas_m = np.linalg.eigvalsh(table.snapshot(0).landmarks.covariances)[:, -1] ** 0.5
+    assert ride.misses(table) < 3.5
+    # Beyond a false step, the path may at most swing about that tag.
+    assert sigmas_m[:2].max() < 0.1 and sigmas_m.max() < 2 * ride.after * ride.pace_m

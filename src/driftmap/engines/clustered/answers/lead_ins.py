@@ -13,14 +13,17 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import Path
+from driftmap.engines.clustered.path.screening.slips import spin_at
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.factor import MINE
+from driftmap.gaussian.ragged import ints
 from driftmap.model.arrays import Floats, Ints
+from driftmap.model.ranges import ranges_of
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.hypotheses.conflicts import COVERED
 from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 
-_AT_ONCE = 300  # Poses.
+_AT_ONCE, _SPIN_REACH = 300, 40  # Poses.
 
 
 class Doubt(NamedTuple):
@@ -55,6 +58,19 @@ def in_stretches(robot: int, belief: Belief, dim: int) -> Iterator[Doubt]:
         if (x := claim.factor) and x.anchor[0] == robot and belief.frame_of(x.poses[0]):
             gaps = (float(np.linalg.norm(gap)) for gap in np.split(error, [dim]))
             yield Doubt(x.anchor[1] + 1, x.poses[0][1] + 1, belief.poses(x.poses)[0, :dim], *gaps)
+
+
+def in_spins(robot: int, store: Store, belief: Belief) -> Iterator[Doubt]:
+    """And around a step that is rejected or in a conflict, if it may be only the middle of a spin."""
+    doubted = belief.rejected.union(*(conflict.kept for conflict in belief.conflicts))
+    poses = sorted(x.factor.anchor[1] for x in doubted if x.factor and x.odometry and x.name[0] == robot)
+    numbers = ints(n for pose in poses if store.blocks and (n := store.number_of(pose)) is not None)
+    for first, last in ranges_of(numbers).tolist():
+        start, stop = np.clip([first - _SPIN_REACH, last + _SPIN_REACH], *store.run_of(first)).tolist()
+        spin_m, steps = spin_at(store.chain(start, stop), (first + last) // 2 - start)
+        if steps:
+            ids = store.id_of(max(first - steps, start)), store.id_of(min(last + steps, stop))
+            yield Doubt(ids[0] + 1, ids[1] + 1, np.zeros(store.group.dim), spin_m, 0.0)
 
 
 def beside_steps(path: Path, belief: Belief) -> Iterator[LeadIn]:
