@@ -80,6 +80,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Tag sizes, late cameras, askew inclinometers and jitter](cameras-and-jitter.md)
 - [Ties that were lost in silence](silent-ties.md)
 - [Ties that no contest saw](ties-that-no-contest-saw.md)
+- [Strays, rough steps, long spins and short runs](strays-and-rough-steps.md)
 - [A survey that supersedes others](superseding.md)
 
 ## The solver

@@ -42,3 +42,34 @@ def test_among_many_false_ones_the_prior_stands_and_both_answers_are_covered(str
     assert prior not in belief.rejected
     for start in STARTS[1], ELSEWHERE:
         assert worst_sigmas(belief, dict(enumerate(TAGS + start))) < 4
+
+
+def scattered(group, seed, count):
+    """Six robots are far apart, and the first three have priors. Each of the others sees one surveyed tag."""
+    rng, claims, dim = np.random.default_rng(seed), [], group.dim
+    tags, starts = (
+        rng.uniform(-25, 25, (6, 8, dim)),
+        group.exp(300 * np.outer(range(6), np.eye(group.dof)[0])),
+    )
+
+    def add(kind, factor):
+        claims.append(Claim((0, len(claims)), kind, factor))
+
+    for robot, (own, start) in enumerate(zip(tags, starts, strict=True)):
+        ids = (*range(8 * robot, 8 * robot + 8),)
+        add(Kind.PIECE, sighted(group, (robot, 0), ids, own, 100 * np.eye(own.size)))
+        prior = measured(group, MINE, (robot, 0), start, np.full(group.dof, 0.002))
+        survey = sighted(group, MINE, ids[:1], own[:1] + start[:dim], 100 * np.eye(dim))
+        add(Kind.DOUBTFUL, prior if robot < 3 else survey)
+    true = {*claims}
+    for pair in rng.choice(6 * 48, count, replace=False).tolist():
+        seen = sighted(group, (pair % 6, 0), (pair // 6,), rng.uniform(-25, 25, (1, dim)), 20 * np.eye(dim))
+        add(Kind.DOUBTFUL, seen)
+    return true, belief_of(group, claims)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_scattered_false_sightings_cost_no_prior_or_survey_and_join_no_frames(group, seed):
+    true, belief = scattered(group, seed, 30)
+    assert not belief.rejected & true
+    assert [belief.frame_of((robot, 0)) for robot in range(6)] == [MINE] * 3 + [(3, 0), (4, 0), (5, 0)]

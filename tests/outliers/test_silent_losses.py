@@ -26,6 +26,8 @@ from tests.outliers.test_stands import edge
         (2, 7041, ["prior"]),
         (2, 7146, ["survey"]),
         (2, 7257, ["prior"]),
+        (3, 11159, ["survey"]),
+        (3, 12237, ["prior"]),
     ],
 )
 def test_error_bars_cover_the_truth_where_a_true_claim_is_rejected(dim, seed, mistakes):

@@ -10,10 +10,10 @@ from scipy.spatial import KDTree
 
 from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers.gating.runs import RUN
+from driftmap.outliers.gating.runs import RUN, far_sightings
 from driftmap.outliers.gating.state import State
 from driftmap.outliers.structure import forest
-from driftmap.outliers.structure.joining import may_be_misread
+from driftmap.outliers.structure.joining import IN_VIEW_M, may_be_misread
 
 # In gates of a whole pose. Any two mistakes cost more than any one.
 ANCHOR = 6.0  # A prior or a survey.
@@ -23,7 +23,6 @@ FEW_STRAYS = 4  # Failed lone sightings, far from their tags. Among more, two ma
 TRACK = 1.0  # Each further one of a tag in two places. It is one event, but no track that passes may go.
 CLOSURE, FOLLOWER = 3.5, 0.5  # The first of each `RUN` in a row, and each of the others.
 RUN_M = 10.0  # Closures between two paths are in a row if both their ends are this near.
-IN_VIEW_M = 10.0  # A wrong id is seldom that of a tag so near.
 TIE = 0.5  # Explanations that are closer than this are both covered. It is odds of 2,000 to 1, or more.
 
 
@@ -74,13 +73,12 @@ def benefit(state: State, against: Ints, among: Ints, are_tested: Bools | bool) 
     return float(prices(state, tags).sum() * (ANCHOR / TAG - 1) + of_run)
 
 
-def by_chance(state: State, among: Ints) -> float:
-    """How much of their prices those failed candidates may not be worth, against an anchor."""
-    if len(lone := np.flatnonzero(state.failed & state.candidates.sighting)) <= FEW_STRAYS:
-        return 0.0
-    gaps = np.subtract(*state.backbone.matched_points(state.solution.values, lone))
-    strays = lone[(np.linalg.norm(gaps, axis=1) > IN_VIEW_M) & (_alone(state)[lone] == TAG)]
-    return TAG / 2 * len(np.intersect1d(among, strays)) * (len(strays) > FEW_STRAYS)
+def strays(state: State, discordant: Bools) -> Bools:
+    """The only sightings of their tags that are far from them, if there are so many that some will agree."""
+    found = state.across & discordant & state.candidates.sighting
+    found[far_sightings(state)] = True
+    found &= _alone(state) == TAG
+    return found & (found.sum() > FEW_STRAYS)
 
 
 def _runs(state: State, closures: Ints) -> Ints:

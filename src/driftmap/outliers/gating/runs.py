@@ -4,9 +4,11 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.state import State
 from driftmap.outliers.structure import forest
+from driftmap.outliers.structure.joining import IN_VIEW_M
 
 RUN = 4  # False closures come in runs of up to about this many, so real support is more.
 RUN_GAP = 4  # Neighbours in a run have both ends within this many nodes.
@@ -56,8 +58,43 @@ def _runs_among(state: State, closures: Ints) -> Ints:
     return forest.joined(np.arange(len(closures)), *pairs.T)
 
 
+def far_sightings(state: State) -> Ints:
+    """The lone ones that fail, far from their tags."""
+    if not len(lone := np.flatnonzero(state.failed & state.candidates.sighting)):
+        return lone
+    gaps = np.subtract(*state.backbone.matched_points(state.solution.values, lone))
+    return lone[np.linalg.norm(gaps, axis=1) > IN_VIEW_M]
+
+
+def parts(state: State, without: Bools) -> Ints:
+    """By node: a label for what all that is in holds together, but for those candidates."""
+    candidates, body, inner = state.candidates, state.backbone.body, state.on & ~without
+    part = np.where(body == NOWHERE, nodes := np.arange(len(body)), body)
+    return forest.joined(nodes, part[candidates.near[inner]], part[candidates.far[inner]])[part]
+
+
 def unconfirmed(state: State) -> Bools:
-    """The closures that join two frames on too little: alone, or as a short run that as many contradict."""
+    """What joins two frames on too little."""
+    return _few_closures(state) | few_sightings(state)
+
+
+def few_sightings(state: State) -> Bools:
+    """A few lone ones that a part hangs from, if as many strays contradict them. Some agree by chance."""
+    candidates, count = state.candidates, len(state.frames)
+    if len(strays := far_sightings(state)) < 2:
+        return np.zeros_like(state.on)
+    ends = parts(state, ~candidates.rigid)[np.stack([candidates.near, candidates.far])]
+    is_lone, is_stray = candidates.sighting & ~candidates.trusted, np.isin(np.arange(len(state.on)), strays)
+    lone, others, against = (
+        np.bincount(ends[:, some & (ends[0] != ends[1])].ravel(), minlength=count)
+        for some in (state.on & is_lone, state.on & ~is_lone, is_stray)
+    )
+    hangs = (others < state.backbone.given.group.dim) & (lone + others <= np.minimum(against, RUN))
+    return state.on & is_lone & (ends[0] != ends[1]) & hangs[ends].any(axis=0)
+
+
+def _few_closures(state: State) -> Bools:
+    """One alone, or a short run that as many contradict."""
     candidates, body, count = state.candidates, state.backbone.body, len(state.frames)
     near, far = body[candidates.near], body[candidates.far]
     joining, found = np.flatnonzero(state.on & (near != far)), np.zeros(len(near), dtype=bool)

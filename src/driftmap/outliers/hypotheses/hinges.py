@@ -14,11 +14,11 @@ from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Floats, Ints
-from driftmap.outliers.gating.cost import IN_VIEW_M
 from driftmap.outliers.hypotheses.conflicts import Conflict, OtherAnswers, swinging
 from driftmap.outliers.inliers import REJECTED
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.structure import forest
+from driftmap.outliers.structure.joining import IN_VIEW_M
 from driftmap.outliers.superseding import Verdicts
 
 _MOST_TRIES = 8
@@ -100,7 +100,7 @@ class _Hinges:
         return not len(gaps_m) or bool(gaps_m.max() > IN_VIEW_M)
 
     def unchecked(self, nodes: Ints) -> Ints:
-        """The anchors without which too few would be left to check where one of those is."""
+        """The anchors of those, and any without which too few would be left to check where one is."""
         problem, inside = self._solution.problem, self._solution.inside
         is_anchor = inside & (problem.anchor == 0) & problem.of_kind(Kind.DOUBTFUL)
         ties = np.flatnonzero((inside & (problem.anchor > 0))[problem.end_claim])
@@ -108,5 +108,6 @@ class _Hinges:
             np.arange(problem.node_count), problem.anchor[problem.end_claim[ties]], problem.end_node[ties]
         )
         anchors = np.flatnonzero(is_anchor)
-        own, rows = part[problem.end_node[problem.end_start[anchors]]], problem.claim_rows[anchors]
-        return anchors[np.isin(own, part[nodes]) & (np.bincount(own, rows)[own] - rows <= problem.group.dof)]
+        held, rows = problem.end_node[problem.end_start[anchors]], problem.claim_rows[anchors]
+        is_needed = np.bincount(part[held], rows)[part[held]] - rows <= problem.group.dof
+        return anchors[np.isin(part[held], part[nodes]) & is_needed | np.isin(held, nodes)]

@@ -17,6 +17,7 @@ from driftmap.outliers.structure.placement import fitted, sides_and_height, wide
 
 MOST_COMPARED = 60
 FIRM_SIGMAS = 3.0
+IN_VIEW_M = 10.0  # A wrong id is seldom that of a tag so near.
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,8 @@ class Join:
     lower_from_higher: Floats | None  # None if they are too few, or too close together, to hold a rotation.
     # Those that agree, but in whose place another would agree with the rest as well.
     contested: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))
+    # Surveys and tracks that only lone sightings contradict, which are outvoted or far off.
+    spared: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))
 
 
 def frames_of(backbone: Backbone, on: Bools, values: Floats) -> tuple[Ints, Bools]:
@@ -132,7 +135,10 @@ def join_by(
     lower, higher = sorted((int(near[0]), int(far[0])))
     against = ~np.delete(agree, kept, axis=0)[:, kept]
     is_contested = against[against.sum(axis=1) == 1].any(axis=0)
-    return Join(lower, higher, matches, matches[kept], pose, matches[kept[is_contested]])
+    is_lone, allies = backbone.candidates.sighting[matches], agree.sum(axis=0)
+    is_far = (allies == 1) & (np.abs(lengths[0] - lengths[1]) > IN_VIEW_M)
+    spared = matches[~is_lone & (agree | is_lone & (is_far | (2 * allies < len(matches)))).all(axis=1)]
+    return Join(lower, higher, matches, matches[kept], pose, matches[kept[is_contested]], spared)
 
 
 def _ends(backbone: Backbone, matches: Ints, values: Floats, samples: Floats) -> tuple[Floats, Floats]:
