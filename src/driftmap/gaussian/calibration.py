@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.geometry import Group
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Floats, Ints
 
 # The places of the errors. Every step is too long by a share, and turns too far about each axis by so many of
 # its sigmas. Every sighting is from so many poses earlier than it says. In space, the inclinometer is turned
@@ -46,6 +46,14 @@ class Camera(NamedTuple):
 
 
 SOUND_CAMERA = Camera()
+
+
+class Tugs(NamedTuple):
+    """What closures and priors do to a robot's poses: by pose id, an η in its tangent, and the Λ of that."""
+
+    poses: Ints
+    forces: Floats
+    stiffness: Floats
 
 
 class Stretch(NamedTuple):

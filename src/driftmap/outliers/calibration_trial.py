@@ -9,13 +9,16 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array, vstack
 
+from driftmap.gaussian.calibration import Tugs
+from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Floats, Ints
 
 WITNESSES = 2  # One is as likely to be false as a sensor is to be off.
-_MOST = 32
+_MOST, _MOST_TUGS = 32, 64
 
 
 class Testimony(NamedTuple):
@@ -56,6 +59,25 @@ def testimony(solution: Solution, anchors: Ints, moves: Floats, noise: float) ->
     if not left @ weights @ left > gate(len(rows) - shifts.shape[1]):
         return None
     return Testimony(slopes.T @ weights @ slopes, residual @ weights @ slopes, count)
+
+
+def tugs_on(robot: int | None, solution: Solution, moves: Floats) -> Tugs:
+    """By some of its priors and closures with others, in or out, without those moves of the solution."""
+    problem, dof = solution.problem, solution.problem.group.dof
+    is_own = np.array([owner == robot for owner, _ in problem.keys.poses])
+    claims = problem.end_claim[ends := problem.pose_ends]
+    is_single = (problem.of_kind(Kind.DOUBTFUL) | problem.of_kind(Kind.TRUSTED)) & (problem.claim_rows == dof)
+    claims, ends = (each[is_single[claims]] for each in (claims, ends))
+    near, far = problem.anchor[claims], problem.end_node[ends]
+    frames = solution.lineariser.frames
+    are_beside = (frames[near] == frames[far]) & (frames[near] != NOWHERE)
+    chosen = np.flatnonzero((is_own[near] != is_own[far]) & are_beside)[-_MOST_TUGS:]
+    nodes = np.where(is_own[near], near, far)[chosen]
+    jacobian, residual = solution.whitened(claims[chosen])
+    slopes = jacobian[:, solution.marginals.slots(nodes)].toarray().reshape(len(nodes), dof, len(nodes), dof)
+    slopes, residual = np.einsum("ninj->nij", slopes), (residual - jacobian @ moves).reshape(-1, dof)
+    poses = ints(problem.keys.poses[node][1] for node in nodes.tolist())
+    return Tugs(poses, -np.einsum("nij,ni->nj", slopes, residual), slopes.mT @ slopes)
 
 
 def _doubts(solution: Solution, anchors: Ints) -> tuple[csr_array, Floats, Floats, Floats, Ints] | None:

@@ -2,7 +2,7 @@
 
 Its own log shows only that camera and wheels disagree, and its terms blame the wheels. If its camera then
 puts two tags further apart than the map does, by peers or surveys, it is the tag size that is wrong. A lag
-shows only at a change of speed. Both are published, so that they count for all its path, before and after.
+shows at a change of speed, or in closures. Both are published, so that they count for all its path.
 """
 
 from collections import Counter
@@ -10,18 +10,21 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.evidence.evidence import Choice
 from driftmap.engines.clustered.path.calibration_pool import Pool
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.calibration import LAG, WHEELS, Camera, Stretch
+from driftmap.gaussian.gate import gate
 from driftmap.model.beliefs import SensorError
 from driftmap.outliers.belief import Belief
 
 _SURE_SIGMAS = 4.5
+_CLOSURE_POSES, _FEWEST = 3200, 3  # The newest, whose closures may show a lag, and how many that takes.
 _NEWS = 0.25  # Of an error. A smaller change in it is not published.
 
 
-def camera_of(pool: Pool, belief: Belief, said: Camera) -> Camera:
+def camera_of(pool: Pool, belief: Belief, said: Camera, store: Store, forces: Forces) -> Camera:
     """As it has `said`, unless there is news."""
     known, (stretch, lag) = pool.calibration, said
     # A stretch never shrinks, since a repair leaves the earlier path as it is.
@@ -29,6 +32,8 @@ def camera_of(pool: Pool, belief: Belief, said: Camera) -> Camera:
         stretch = _revised(stretch, round(float(-known.errors[WHEELS]), 4))
     if known.is_sure and known.errors[LAG]:
         lag = _revised(lag, round(float(known.errors[LAG]), 4))
+    elif shown := _lag_by_closures(pool, belief, store, forces):
+        lag = _revised(lag, round(shown, 4))
     elif lag and pool.bounds(0 * known.errors)[LAG] < abs(lag) / 2:
         lag = 0.0
     return Camera(stretch, lag)
@@ -57,6 +62,37 @@ def stretches_in(choice: Choice, cameras: Mapping[int, Camera]) -> list[Stretch]
 
 def _revised(said: float, found: float) -> float:
     return found if abs(found - said) > _NEWS * abs(found) else said
+
+
+def _lag_by_closures(pool: Pool, belief: Belief, store: Store, forces: Forces) -> float:
+    """Late sightings hold each pose back, so closures pull it along its step. Nil unless that is sure."""
+    lag, information = pool.alone(LAG)
+    if not store.blocks or information > _SURE_SIGMAS**2:  # Its own path would have shown a whole pose.
+        return 0.0
+    first = max(store.newest - _CLOSURE_POSES, store.run_of(store.newest)[0])
+    span = store.id_of(first), store.id_of(store.newest) - 1
+    (poses, pulls), (stiff, stiffness) = forces.on(*span), forces.stiffness(*span)
+    agreed = stiff[np.isin(stiff, poses)], pulls[np.isin(poses, stiff)], stiffness[np.isin(stiff, poses)]
+    is_near = (span[0] <= belief.tugs.poses) & (belief.tugs.poses <= span[1])
+    poses, pulls, stiffness = (
+        np.concatenate([x, y[is_near]]) for x, y in zip(agreed, belief.tugs, strict=True)
+    )
+    if len(poses) < _FEWEST:
+        return 0.0
+    chain = store.chain(
+        store.number_from(int(poses.min())), min(store.number_from(int(poses.max())) + 1, store.newest)
+    )
+    moves = store.group.log(chain.steps.values[chain.poses[1:-1].searchsorted(poses, side="right")])
+    scores, weights = np.einsum("ni,ni->n", moves, pulls), np.einsum("ni,nij,nj->n", moves, stiffness, moves)
+    misfits = np.einsum("ni,nij,nj->n", pulls, np.linalg.pinv(stiffness, hermitian=True), pulls)
+    fits = misfits - scores**2 / (1 + weights) < gate(store.group.dof, 1e-3)  # With a likely lag.
+    scores, weights = scores[fits], weights[fits]
+    if len(scores) < _FEWEST or not (total := information + weights.sum()) > 0:
+        return 0.0
+    lag = (lag * information + scores.sum()) / total
+    # Closures that scatter more than they state show no more than their scatter allows.
+    scatter = information + max(weights.sum(), np.square(scores - lag * weights).sum())
+    return float(lag) if lag * total > _SURE_SIGMAS * scatter**0.5 else 0.0
 
 
 def _blames_camera(pool: Pool, belief: Belief) -> bool:

@@ -62,6 +62,11 @@ class Pool:
         means, sigmas = self._alone
         return np.abs(means - errors) + PRICE**0.5 * sigmas
 
+    def alone(self, error: int) -> tuple[float, float]:
+        """That error by the fits alone, and its information."""
+        means, sigmas = self._alone
+        return float(means[error]), float(sigmas[error] ** -2)
+
     def shows(self, error: int) -> bool:
         means, sigmas = self._alone
         return bool((means[error] / sigmas[error]) ** 2 > PRICE)
