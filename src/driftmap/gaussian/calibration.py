@@ -23,6 +23,20 @@ def likely_errors(group: Group) -> Floats:
     return np.array([0.02, *[0.02] * 2 * (group.dim - 2), *[0.4] * (group.dof - group.dim), 1.0])
 
 
+def spreads_for(group: Group, moments: Floats) -> Floats:
+    """The same, but as large as any error that a fit shows. A longer step has more of a gyro's bias.
+
+    The χ² at the errors θ is [θ, 1] · moments · [θ, 1].
+    """
+    spreads = likely_errors(group)
+    for _ in range(2):
+        errors = np.abs(np.linalg.solve(moments[:-1, :-1] + np.diag(spreads**-2), moments[:-1, -1]))
+        if not (errors > spreads)[:LAG].any():
+            break
+        spreads[:LAG] = np.maximum(spreads, errors)[:LAG]
+    return spreads
+
+
 class Calibration(NamedTuple):
     errors: Floats
     yaw_sigma: float  # How well that error is known, over how well it is with no evidence.

@@ -72,11 +72,11 @@ def _lag_by_closures(pool: Pool, belief: Belief, store: Store, forces: Forces) -
     first = max(store.newest - _CLOSURE_POSES, store.run_of(store.newest)[0])
     span = store.id_of(first), store.id_of(store.newest) - 1
     (poses, pulls), (stiff, stiffness) = forces.on(*span), forces.stiffness(*span)
-    agreed = stiff[np.isin(stiff, poses)], pulls[np.isin(poses, stiff)], stiffness[np.isin(stiff, poses)]
-    is_near = (span[0] <= belief.tugs.poses) & (belief.tugs.poses <= span[1])
-    poses, pulls, stiffness = (
-        np.concatenate([x, y[is_near]]) for x, y in zip(agreed, belief.tugs, strict=True)
-    )
+    tugs = belief.tugs
+    is_near = (span[0] <= tugs.poses) & (tugs.poses <= span[1])
+    stiffness = np.concatenate([stiffness[np.isin(stiff, poses)], tugs.stiffness[is_near]])
+    pulls = np.concatenate([pulls[np.isin(poses, stiff)], tugs.forces[is_near]])
+    poses = np.append(poses[np.isin(poses, stiff)], tugs.poses[is_near])
     if len(poses) < _FEWEST:
         return 0.0
     chain = store.chain(

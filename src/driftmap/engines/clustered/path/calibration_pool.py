@@ -12,7 +12,16 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.path.jitter import VARIANCES, as_noise
-from driftmap.gaussian.calibration import GYRO, LAG, TILT, WHEELS, YAW, Calibration, likely_errors
+from driftmap.gaussian.calibration import (
+    GYRO,
+    LAG,
+    TILT,
+    WHEELS,
+    YAW,
+    Calibration,
+    likely_errors,
+    spreads_for,
+)
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
@@ -43,7 +52,7 @@ class Pool:
 
     @cached_property
     def calibration(self) -> Calibration:
-        likely = likely_errors(self.group)
+        likely = spreads_for(self.group, self._moments)
         if not self.shown:
             return Calibration(0 * likely, 1.0)
         (has, prior), moments = _cases(self.group), self._moments
@@ -113,7 +122,7 @@ class Pool:
     @cached_property
     def _alone(self) -> tuple[Floats, Floats]:
         """Each error and its sigma by the fits alone, while the others may be as large as is likely."""
-        likely = likely_errors(self.group)
+        likely = spreads_for(self.group, self._moments)
         left = np.linalg.inv(
             np.eye(len(likely)) + self._moments[:-1, :-1] * np.outer(likely, likely)
         ).diagonal()
@@ -124,7 +133,7 @@ class Pool:
 
 def likeliest(group: Group, moments: Floats) -> tuple[Floats, float, float]:
     """The likeliest errors, the χ² that they leave, and what their freedom costs."""
-    likely = likely_errors(group)
+    likely = spreads_for(group, moments)
     information = np.eye(len(likely)) + moments[:-1, :-1] * np.outer(likely, likely)
     errors = -likely * np.linalg.solve(information, likely * moments[:-1, -1])
     return errors, moments[-1, -1] + errors @ moments[:-1, -1], np.linalg.slogdet(information)[1]

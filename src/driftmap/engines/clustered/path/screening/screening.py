@@ -265,10 +265,12 @@ def _calibrated(fit: Fit, least: float) -> Chain | None:
     return chain if _fitted(chain)[1] < least + _margin(chain) * (2 if is_late else -1) else None
 
 
-def without_lag(fit: Fit) -> Fit:
-    """With its sensors' errors taken out, if it shows a late camera."""
-    errors, _, is_late = _errors(fit)
-    return replace(fit, chain=Sensitivity(fit).corrected(errors)).settled(pinned=True).fit if is_late else fit
+def without_errors(fit: Fit) -> Fit:
+    """With its sensors' errors taken out, if it shows any."""
+    errors, gain, is_late = _errors(fit)
+    if not (is_late or gain > gate(len(errors), _AMBIGUITY)):
+        return fit
+    return replace(fit, chain=Sensitivity(fit).corrected(errors)).settled(pinned=True).fit
 
 
 def _restless(chain: Chain, least: float) -> Ints:
