@@ -13,6 +13,9 @@ I solved one robot's claims from seven starts, with every pose's height, roll an
 
 So these data don't define a batch solution to a centimetre, and the cheapest that I found have the vehicle upside down for a moment. In the first two rows the robot says "settled" in one minimum, and the audit finds it 13 and 30 mm from another.
 
+**Other seeds are worse.** Of nine drives at 0.09 or 0.3 rad, three were at the batch solution, one stalled, and five said "settled" 13 mm to 6.5 m from it. The last had 0.12 of the batch's sigma in some direction.
+In all nine, and in three more at 100 rad, every tag and pose was within 3.4 sigma of the truth.
+
 **Wrong guess:** the rounding of values under a loose sigma. With 14 more bits the 30 mm did not change.
 
 | option | verdict |

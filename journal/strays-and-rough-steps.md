@@ -69,3 +69,10 @@ The owner doubts the few steps in the middle of the spin. Those on each side are
 The absurd widths came from asking a claim to make room for a rival on which it had no effect but rounding. The 12 m, in 2 drives of 48, is a swing of what lies beyond the step about its one tag.
 
 **Failed: weighing each give against the strain that it leaves.** It took one drive from 1 m to 0.2 m, but uncovered false surveys, by 12 sigma in one mine.
+
+## Still open
+
+Both are expected failures, and both failed before these changes.
+
+- Two strays that agree can join two local frames, if no other stray lies between those. Each frame's one survey is then rejected.
+- In two small mines a listed conflict's cover misses by 6 and 16 sigma. The truth is a wide swing about a survey. We suspect the cover's linear model, and the trial's own solution would be the better source.

@@ -73,3 +73,9 @@ def test_scattered_false_sightings_cost_no_prior_or_survey_and_join_no_frames(gr
     true, belief = scattered(group, seed, 30)
     assert not belief.rejected & true
     assert [belief.frame_of((robot, 0)) for robot in range(6)] == [MINE] * 3 + [(3, 0), (4, 0), (5, 0)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the frames are joined, and both surveys go")
+def test_two_false_sightings_that_agree_join_no_local_frames_against_their_surveys():
+    true, belief = scattered(GROUP, 32, 30)
+    assert not belief.rejected & true

@@ -25,3 +25,15 @@ def test_it_settles_at_the_batch_solution(has_tilts):
     table = Table({0: with_prior(3, renumbered(log))}).rest()
     [finding] = table.findings()
     assert finding.compared and finding.near and finding.smallest_ratio >= 1
+
+
+@MINIMA
+def test_it_says_settled_only_near_the_batch_solution():
+    rng, log = np.random.default_rng(1), []
+    for m in drive(3, 200, seed=1, step_m=0.2, spacing_m=4):
+        if isinstance(m, Odometry):
+            log.append(replace(m, sigma=[0.002, 0.002, 100.0, 0.3, 0.3, 0.0005]))
+        elif rng.random() < 0.5:
+            log.append(m)
+    (table := Table({0: with_prior(3, renumbered(log))})).run_shift()
+    assert table.settle() is None or table.findings()[0].near
