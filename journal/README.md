@@ -28,6 +28,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Why old passes through an untagged tunnel stay raw](untagged-stretches.md)
 - [The mouth of an untagged tunnel](fringes.md)
 - [Where `deep` spends its time](cost-of-deep.md)
+- [A loader's stand stays raw if it has closures](stands.md)
 - [Shorter accounts](short-accounts.md)
 - [A robot's own history stays on its disk](history-on-disk.md)
 - [The newest pose, every peer's last pose, and a route's clearance](where-is-everyone.md)

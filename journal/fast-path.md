@@ -52,6 +52,8 @@ Two smaller causes went with it. A piece that shares one tag with the piece befo
 **A bug that this uncovered.** In space a piece may share only two tags with the path before. If its joint travelled apart, the piece was a loose body in its sum, and a belief barred that whole sum until the joint came.
 Such a piece now opens a sum of its own.
 
+A stand with closures is [cheaper raw](stands.md).
+
 **Left.** A stand of over 2,400 poses with too few tags for a frame stays raw from there on, at one small record in 15 s.
 
 **Tests.** `tests/engines/clustered/fleet/test_fast_driving.py`.
