@@ -48,7 +48,7 @@ What remains is its backlog, and [what any death leaves](joining-after-restarts.
 ## A harder draw
 
 The aim then passed 30 seeds in a row, at 40 s of CPU each. Many of its schedules have no closures, no lost disk or no death. So we drew shifts of 110 or 170 s in which there are always closures, the robot always forgets,
-and it dies four times in five. Those cost 12 s each, and 13 of the first 320 or so failed. Their seeds begin at 130000. No aim draws them, so they are frozen in `minorities.json`.
+and it dies four times in five. Those cost 12 s each, and 15 of the first 324 failed, while we mended them one by one. Their seeds begin at 130000. No aim draws them, so they are frozen in `minorities.json`.
 
 | seed | lost | cause | now |
 | --- | --- | --- | --- |
@@ -68,3 +68,19 @@ Each change was tried by itself on its seed, on top of those before it. We saved
 Both now go by three. A rough pin was also refused if it had over 5% of any variance, though the missing path could only narrow that part. Only the share that is missed between unchained pins counts now.
 This makes the guard bolder. In 130150 the real error is 0.5 mm and 0.02 mrad, and the least sigma ratio is 1.04. Sharper closures are still left out, which is [a limit](limits.md).
 That proof needs about 2 mrad between two worlds, so a band remains in which a closure is left out without one.
+
+**A term under an old name** (110048, from the aim itself). A joint was addressed to a sum that had been copied, and the copy took it. When the original came back, longer, receipts looked for the joint only there.
+A dead robot lost two joints and its prior. A term now belongs to whichever of the two has it.
+
+## Still open
+
+| seed | what happens | what is known |
+| --- | --- | --- |
+| 110051 | two of a dead robot's closures are lost, and ten more measurements are left out | It lost its archive twice, so there are three tellings. Stand-ins for most pins can be made, but the choice that wins lacks them, and its rough pins are refused. Not traced further |
+| 130318 | a living robot's six closures stay out, and it says `stalled` | A relic keeps all of its owner's relics in use, and so a raw piece that has since been cut at new pins. We let such pieces give way to their finer cuts. A tag was then 125 mm off, for a reason that we did not find, so that is not in |
+| 130239 | a pose is 1.2 mrad off, 2 s into a catch-up | Promoted closures beside it are held but not yet in use. They probably still pull in the cavities |
+| 130323 | the newest pose had 0.81 of the batch's sigma, just after the evidence had shrunk | The snapshot was right. The seed has passed since other changes to the newest pose, and we did not check which mended it |
+| 130077 | a settled pose was 1.3 mrad off | A joint was issued again raw after the closures beside it were agreed. Their drag then seems to count its pull twice. The seed passes now, but nothing was done about that |
+| 130134 | a `protection_m` of 0.9 mm, where the batch has 2.4 | Not traced here |
+
+Most of these begin with a majority that vouches for an old disk, or with a lost archive. A life could also wait for the robots that its disk last had in reach, before it copies a sum. We did not build that, since it only makes the case rarer.

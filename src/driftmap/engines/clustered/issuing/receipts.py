@@ -138,7 +138,7 @@ class Receipts:
                 fresh = (body for body in copy.bodies if not holdings.has_receipt(body))
                 for body, term in ((body, Addressed.from_bytes(body)) for body in fresh):
                     rows, needs = term.share.account.ranges.tolist(), term.share.account.needs.tolist()
-                    held = holdings.find(term.sum)
+                    held = holdings.taker(term.sum, rows)
                     if holdings.is_tainted(term.head.absorbed):
                         continue
                     is_part = copy.turn < CUSTODIANS_TURN
