@@ -57,11 +57,12 @@ Such vehicles were widened 1.2 to 2.6 times. Printing each fit's gains showed th
 | --- | --- |
 | the likelihood is worked out at the jitter's variance, where it had been extrapolated from the first fall | a jolt of 3 sigmas is ruled out by 25 to 63, against 4 to 34 |
 | a robot's own priors may rule noise out, by the steps from each to the next | with 5 m of tags and 15 priors, by 5 to 40, against 0 to 4 |
-| jitter of variance v counts as noise unless it is v times less likely, in place of 220 times | jolts of 1.5 sigmas, which tags rule out by only 2 to 18, widen none of 10 drives, against 4 of 8 |
+| jitter of variance v counts as noise unless it is v² times less likely, or 220 times as before if that is fewer | jolts of 1.5 sigmas, which tags rule out by only 2 to 18, need only about 5 |
 | a noisy robot's poses cover only the errors that it is sure of, as any other's do. The others were that same noise, counted again | the two worst short drives go from 1.61 times the need to 1.53 and 1.51 |
 | 128 samples with no margin, in place of 48 with a tenth | those go to 1.44 and 1.43 |
 
 **What failed:** the mean of both variances by their likelihood, which needs no threshold. At even odds three of ten understated drives had 0.6 of the need, and at three to one another was 6.8 sigma off.
+We then took odds of v, which passed the drives that we had tuned on. On a fresh seed it left two of 20 understated drives 5.7 and 8.5 sigma off, which the old rule had covered.
 Dropping the jitter rule was not tried again, since 8 of 18 drives had then been 8 to 15 sigma off.
 
 **What is left of the width.** Stiff odometry hangs a pose from tags up to 40 m away. The same steps placed those tags, so the two errors largely cancel, but we add their variances.
@@ -102,7 +103,7 @@ Without the second, three fail, in which true surveys lose to biased odometry. I
 
 - An offset that only surveys show is [tried as a lean](tilts.md#an-offset-that-only-surveys-show). Path that was summed before an offset showed is covered only as far as anchors show it there.
 - A late camera that only surveys, closures or peers show is not found, nor is a robot whose camera and wheels are off alike.
-- Surveys, closures and peers' tags can't rule jitter out. A short drive that understates its noise can still, rarely, have over 1.5 times the need.
+- Surveys, closures and peers' tags can't rule jitter out. After a short drive that understates its noise, a pose beside its only prior can still have 1.6 times the need: 4 of 10 such fresh rides failed the audit, against 8 before.
 - Understated odometry can still pass for false steps. Six of 27 generated shifts then had conflicts or disputes, and 4 to 400 times the need.
 - Where a tag size of 2 to 3% strains promoted closures, means can miss 1 cm: in 5 of 12 crowded shifts, and by 45 mm in the one that was measured. That one is the same if the robot publishes nothing.
 - A tag size that is 12 to 14% off, on a robot that drove alone, is found neither by its own fits nor by its peers. After they met, means were 8 to 66 cm from the batch. Errors of −8%, 10% and 25% were right.

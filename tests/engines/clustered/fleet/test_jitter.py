@@ -3,6 +3,7 @@
 from functools import cached_property
 
 import numpy as np
+import pytest
 
 from driftmap.engines.clustered.path.calibration_pool import Pool, Shown
 from driftmap.geometry import GROUPS
@@ -30,8 +31,9 @@ def test_a_short_drive_that_understates_its_noise_is_no_wider_than_it_needs():
     assert converged(Ride("park", understated=10, seed=1).table().rest()).held
 
 
-def test_so_much_jitter_is_covered_though_the_tags_lean_the_other_way():
-    ride = Ride("park", 3, understated=10, seed=5)
+@pytest.mark.parametrize(("dim", "times", "seed"), [(3, 10, 5), (2, 10, 107), (2, 4, 107)])
+def test_so_much_jitter_is_covered_though_the_tags_lean_the_other_way(dim, times, seed):
+    ride = Ride("park", dim, understated=times, seed=seed)
     assert ride.misses(ride.table().rest()) < 4.5
 
 

@@ -108,7 +108,8 @@ class Pool:
         gains, steps = self._gains, np.array([each.steps for each in self.shown])
         variance, gain = as_noise(steps @ [x.jitter for x in self.shown] / steps.sum(), steps.sum(), gains)
         priced = gains - PRICE * (VARIANCES > 1)
-        return float(variance if gain > priced.max() else VARIANCES[priced.argmax()])
+        price = min(4 * np.log(variance), PRICE)  # Of ruling it out. Slight noise costs less to miss.
+        return float(variance if gain > gains.max() - price else VARIANCES[priced.argmax()])
 
     @cached_property
     def _moments(self) -> Floats:

@@ -33,8 +33,7 @@ def jitter_of(chain: Chain) -> Floats:
 def as_noise(jitter: Floats, steps: int, gains: Floats) -> tuple[float, float]:
     """The variance that it shows, and its gain as noise. `gains` are those of `VARIANCES`.
 
-    Only jitter that is much the same on every axis, and adds up as noise does, may be noise. Missed noise
-    costs as much as its variance, so that multiplies its likelihood.
+    Only jitter that is much the same on every axis, and adds up as noise does, may be noise.
     """
     single, strides = np.split(jitter, 2)
     chance, mean, least = _BY_CHANCE / steps**0.5, single.mean(), np.log(_LEAST)
@@ -45,7 +44,7 @@ def as_noise(jitter: Floats, steps: int, gains: Floats) -> tuple[float, float]:
         and np.ptp(single) < min(max(np.log(_ALIKE), chance), mean)
     ):
         return 1.0, -np.inf
-    return np.rint(np.exp(mean)), np.interp(np.exp(mean / 2), VARIANCES**0.5, gains, right=-np.inf) + 2 * mean
+    return np.rint(np.exp(mean)), np.interp(np.exp(mean / 2), VARIANCES**0.5, gains, right=-np.inf)
 
 
 def gains_by_priors(chain: Chain, priors: Sequence[PosePrior]) -> Floats:
