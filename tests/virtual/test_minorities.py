@@ -6,6 +6,7 @@ from tests.virtual.test_search import cases_in, require_no_violation
 
 OPEN = {
     110051: "closures on path that three lives have cut differently are lost",
+    120119: "39 closures on the path of an old disk that is not fed again stay out",
     130239: "a pose is 1.2 mrad off in a catch-up",
     130318: "a relic keeps out the finer cuts of raw path, and so six new closures",
 }
