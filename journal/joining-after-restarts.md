@@ -88,9 +88,9 @@ Fresh seeds in virtual time, with [the records that misreadings and false closur
 | 5, 14,400 | 33, 62, 62, 62, 62, 62, 62, 62 | 1.88 | 1, 1 | 19, 36 | 3.5 | 0.6 |
 
 The last eighth ends before the split. The goal is 1.2, so all three miss it. CPU was taken on a machine whose load varied, but a profile of the third run shows a real cause. After a restart, an old block that gets a new force
-is fitted again, with the eight spans of its calibration. That was 15% of the time, where every robot but one restarts. A fifth of that fleet is dead, too, so its waiting closures weigh eight times what they would among 40.
+is fitted again, with the eight spans of its calibration. That was 15% of the time, where every robot but one restarts, and has [since been mended](slow-custodians.md#a-restarted-robot-fell-behind-by-itself). A fifth of that fleet is dead, too, so its waiting closures weigh eight times what they would among 40.
 
-The case itself, with 40 robots for 8 hours, has not been run. Two runs of 2 hours had too few cores, and fell minutes behind. A custodian joins sums only while it is in sync, which is probably why the first ended with 949 sums.
+The case itself, with 40 robots for 8 hours, has not been run. Two runs of 2 hours had too few cores, and fell minutes behind. The first ended with 949 sums, for [a reason that I guessed wrongly](slow-custodians.md).
 
 ## What still grows: closures beside a prior
 
