@@ -47,12 +47,18 @@ A new life now makes only the response, from one fit. The answers are the same.
 
 In the last pair, the new commit's second eighth had 113 raw records, 34 ms of CPU, 48 MB, a solve of 165 ms and a restart of 212 ms. Its last had 154, 37, 61, 221 and 321. **That is not flat.**
 
+One more pair ran a whole hour at speed 15, with a death, four restarts and the split (seed 83220). Both held all five promises. The old settled in 10.1 s and the new in 6.1, and their last eighths had
+340 and 150 raw records, and 64 and 58 MB. The new one had other changes to the engine too, and the host took more time from the old. Their audits took 36 and 41 s.
+
+Before these changes, four robots ran the whole 8 hours on three cores that tests shared from hour 6. The feed fell 1,308 s behind, and they were first seen settled after 30.05 s, which breaks promise 4.
+A snapshot then took 2 s, and the audit 213 s. That run was not repeated.
+
 ## What still grows
 
 - **Terms on their way to a custodian that dies.** They stay flooded, with their joints and every later closure on them. With enough cores those were 3 pieces and 45 of 144 records at hour 2, which is all of the growth.
   In the first row above, the robot that died was far behind, and left 78 pieces and about 700 records. The old commit's left 2 there, and 9 to none in the second row. One run each can't tell whether larger sums make that likelier.
   A cure would flood a receipt for such a term, and address it again. That needs a rule for when a custodian is given up, and a long fault search, so it was not built.
-- **Closures beside a prior** matter less than we thought: 0 to 6 records of that kind in six seeds, and none at hour 2 of the long one. The closures on any robot's first 70 poses grow only 1.5 to 1.7 times from minute 30 to hour 7.5.
+- **Closures beside a prior** matter less than we thought: 0 to 6 records of that kind after minute 10 in six seeds, and none at hour 2 of the long one. The closures on any robot's first 70 poses grow only 1.5 to 1.7 times from minute 30 to hour 7.5.
 - **Accounts,** by 0.65 MB an hour. A closure in a separator sum is a range there, two needs, and a gap in its place's ranges. A profile of a solve over 67,000 such rows shows no cost of them.
 - **Closures that wait for the dead robot** take 1 MB at hour 2, and a start reads each from the log.
 - **A start** reads 6 MB of closure ends and 2,880 blocks at hour 8.
