@@ -52,7 +52,7 @@ Of 1,772 raw closures, 1,237 were on raw path and 408 within 200 poses of it. On
 
 **None of those retire,** for the [reason](untagged-stretches.md) that holds in an untagged tunnel. That is unsolved, and no proved limit.
 Every robot gains about 1,700 records and 310 kB for each vehicle-hour. A solve took 2.4 to 5 s at 5,000 to 5,700 records, and no one function is over a tenth of it. So by these rates twenty vehicles lose promise 4 within the first hour.
-Thirty, with seed 9920110 for 150 s, filled the busiest link from 50 s on, and took 23 s of virtual time to settle. Seven of them stated a camera error after the stop, and the fleet spent 550 s of CPU before it settled.
+Thirty, with seed 9920110 for 150 s, filled the busiest link from 50 s on, and took 23 s of virtual time to settle. Seven of them stated a camera error after the stop, and the fleet spent 550 s of CPU before it settled. The scenario has no such error. That shift ended with error bars twice the batch's, which fails the audit, and the cause is not traced.
 A hundred would need 140 to 380 kbps.
 
 **Tests.** `tests/engines/clustered/fleet/test_stands.py` and `tests/engines/clustered/test_piece_rounding.py`.
