@@ -48,7 +48,7 @@ What remains is its backlog, and [what any death leaves](joining-after-restarts.
 ## A harder draw
 
 The aim then passed 30 seeds in a row, at 40 s of CPU each. Many of its schedules have no closures, no lost disk or no death. So we drew shifts of 110 or 170 s in which there are always closures, the robot always forgets,
-and it dies four times in five. Those cost 12 s each, and 15 of the first 324 failed, while we mended them one by one. Their seeds begin at 130000. No aim draws them, so they are frozen in `minorities.json`.
+and it dies four times in five. Those cost 12 s each, and 15 of the first 324 failed, while we mended them one by one. Their seeds begin at 130000. No aim draws them, so they are frozen in `short_minorities.json`.
 
 | seed | lost | cause | now |
 | --- | --- | --- | --- |
@@ -79,6 +79,8 @@ A dead robot lost two joints and its prior. A term now belongs to whichever of t
 | 110051 | two of a dead robot's closures are lost, and ten more measurements are left out | It lost its archive twice, so there are three tellings. Stand-ins for most pins can be made, but the choice that wins lacks them, and its rough pins are refused. Not traced further |
 | 130318 | a living robot's six closures stay out, and it says `stalled` | A relic keeps all of its owner's relics in use, and so a raw piece that has since been cut at new pins. We let such pieces give way to their finer cuts. A tag was then 125 mm off, for a reason that we did not find, so that is not in |
 | 120119, of `--aim second-lives` | 39 closures stay out, and the fleet says `stalled` | They lie on the path of an old disk that is not fed again, and the belief bars them, apparently by the guard on unsure pins. It failed before these changes too |
+| 120150, of the same aim | 8 measurements are lost | It failed before these changes too |
+| 131098 | a settled robot has a tag 454 mm off, in a mine where one has moved | The same |
 | 130239 | a pose is 1.2 mrad off, 2 s into a catch-up | Promoted closures beside it are held but not yet in use. They probably still pull in the cavities |
 | 130323 | the newest pose had 0.81 of the batch's sigma, just after the evidence had shrunk | The snapshot was right. The seed has passed since other changes to the newest pose, and we did not check which mended it |
 | 130077 | a settled pose was 1.3 mrad off | A joint was issued again raw after the closures beside it were agreed. Their drag then seems to count its pull twice. The seed passes now, but nothing was done about that |
