@@ -137,7 +137,7 @@ One test that had no mark has one now, with its assertions unchanged: in `test_a
 ## The third check: all that changed after 7ad71ab
 
 I ran the audit of 7ad71ab beside today's on the same answers. A figure such as "1.13×" is the most by which a robot's sigmas can be multiplied and still pass.
-No scenario, frozen schedule or history checker changed. Nobody has checked my four tightenings. Each has a test that fails without it.
+No scenario, frozen schedule or history checker changed. My four tightenings were [checked later](#older-changes-that-nobody-had-checked). Each has a test that fails without it.
 
 ### Eased without need, and strict again
 
@@ -206,3 +206,74 @@ So they check the robots' arithmetic, and not the idea. That is how the rough fl
   None of the 60 was widened at 7ad71ab. The audit still passes the other 8, since their tags can't rule the noise out, and it doesn't ask surveys or closures.
 - `/v1/pose` ignores a peer's news until the next solve. In 9302211, at 4c5fe6d, it was 4.5 m and 56 sigma off. Its `reckoned_s` was 0, and its `peer_age_s` that of the newer snapshot, so nothing told the caller.
   That schedule no longer meets the moment, so `test_stated_batch.py` has a case that does. The judge takes the robot's word for which solve was its last, and doesn't bound its age until the robot settles.
+
+## The fourth check: all that changed after 093c4879
+
+I wrote none of these changes. No scenario changed, and no frozen schedule was changed or removed. I changed no judge.
+
+### The audit's calibration
+
+Three rules changed: (a) the wheels win a tie with a camera's scale (085e60d1); (b) one robot alone may be to blame; and (c) gaps between a tag's two places count (both a6418298).
+I turned them on one by one, and bisected for the most by which the robots' sigmas can be multiplied and still pass, to 3%. Under 1, the answer fails as it is.
+
+| fleet, in 2D | robots' sigma over the batch's | before | a | a, b | a, b, c |
+| --- | --- | --- | --- | --- | --- |
+| sound: three robots, or one | 1.05 | 1.11 | 1.11 | 1.11 | 1.11 |
+| sound, and four disputed tags have truly moved 0.5 m alike | 1.05 | 1.11 | 1.11 | 1.11 | 1.11 |
+| the same with three tags in mid-drive | 1.26 | 1.68 | 1.68 | 1.63 | 1.63 |
+| one camera of three is 2% off; one set of wheels is | 2.50; 1.23 | 2.16; 1.43 | 2.16; 1.43 | 2.09; 1.43 | 2.09; 1.43 |
+| `demo`: sound; five moved tags; drawn biases; a shared bias | | 1.11; 1.15; 1.30; 1.43 | | | the same |
+| a lone robot's wheels are 2% short | 2.88 | 0.95 | **1.97** | 1.97 | 1.97 |
+| a lone robot's camera is 2% long | 2.88 | 0.95 | **2.03** | 2.03 | 2.03 |
+| one robot of three is 2% long in both | 2.45 | 0.84 | 0.84 | **2.03** | 2.03 |
+| it is 1.5% short, and was summed before they met | 2.31 | 1.30 | 1.30 | **1.73** | 1.73 |
+| it is 2% or 6% long, and nine tags are disputed | 5.28; 9.58 | 0.18; 0.11 | 0.18; 0.11 | 0.18; 0.11 | **1.43** |
+
+**All three allow more width, and I accept them: the old judge was wrong.** The test of that is the truth, which the estimate never sees.
+In the three cases the batch solution is truly 1.75, 0.217 and 1.79 m off at one pose, and the audit now allows for 1.63, 0.221 and 1.80 m. No fleet with sound sensors gained any room.
+The price of (a) is that a lone robot whose camera is at fault may be as wide as if its wheels were, but their logs are alike.
+The rules had no test with a planted inflation. `tests/audit/test_calibrated_width.py` now holds the estimate within a tenth of the true error, and sees 2.5 times the sigma fail, or 1.3 times beside moved tags.
+
+I failed to make (c) excuse truly moved tags. But in ten of my tries, where two groups shared only three tags that had moved together, no tag was disputed, so the rule was not reached. The streamed audit lacks (c), so it is stricter there than the plain one.
+
+### Other judges and tests
+
+| change | what I planted or tried | verdict |
+| --- | --- | --- |
+| `/v1/pose` no longer goes by its last solve (bb56d73f) | by reading: an excuse is gone, with its test | stricter |
+| settled newest poses must hold the truth (16cd3038) | the truth moved by 0.1 to 5 m, at a sigma of 9 mm, in `demo` and `outliers`. All eight fail | stricter. Its excuses apply only to this new check |
+| the tilts' cone shrinks to four sigmas (ce53af8a) | 1.6 times the sigma, 0.9 times, and poses moved by 12 mm, at pitches of 1.45, 1.52 and 1.565. All nine fail | stricter. Inside the cone the audit and the robots still share one model |
+| `test_holders_know_one_step_...` deletes a witness's notes | by reading: a reboot used to forget them | as strict |
+| `test_stands.py` lost its bound of 330 bytes on a piece (46528c75) | the median is 238 | **eased without need; restored** |
+| marks removed, cases added, one file renamed, one stub | by reading: the old inputs and assertions stand | as strict or stricter |
+
+### Older changes that nobody had checked
+
+| change | what I planted or tried | verdict |
+| --- | --- | --- |
+| a slide is excused only by robots that could have slid | its planted test passes; otherwise by reading | stricter |
+| priors may rule jitter out | twice the sigma fails on 10 of 10 fresh seeds | stricter |
+| a stop is no leap | after a stop of 6, 20 or 100 steps, 1.3 times fails. After one of 3 or 5 steps, twice passes and 4 times fails | stricter, but **a stop of five steps or fewer still counts as a leap** |
+| an own pose is no tighter than the newer batch | | replaced by the stricter rule above |
+| the history checker asks a machine for its present id (6eaacc0e) | by reading. It changes only how a fault is delivered, and takes an id only if it begins with the same machine's name | no easing. That commit has no test |
+| minority 217 lost its mark | the same schedule and assertion pass today | stricter. The commit names no cause |
+
+### Limits
+
+| row | verdict |
+| --- | --- |
+| notes that were lost before the upgrade | undecidable, since an old sum names no peer. The robot now says `stalled` and counts `unmet_old_peers`, and a test holds that. **Open:** if the old release had already rebuilt the notes, it may say nothing |
+| a tilt within four sigmas of the vertical counts as a direction | accepted by reading: the stated cost can fall all the way to the pole, where roll is undefined. That shows that some cone is needed, and four sigmas is a choice |
+
+I did not check the bolder guard on rough pins (b74a4570), which is a change to the robots and not to a judge.
+
+### Other inputs for three fixes
+
+| fix | what held | what is left |
+| --- | --- | --- |
+| `/v1/pose` after a peer's news, asked ten times a second, with a prior that is 3 m off | surveys of tags in the map are covered as they arrive. A local frame that tags or closures tie stays right in its own frame | it is 87 to 110 sigma off for 1 to 1.5 s after a peer's priors, 1.9 s after *surveys* of tags that come with the peer's path, and 6 s after closures. `unsolved_news` is true all that time, but so it is in 71% and 86% of calls in healthy fleets of 3 and 8 |
+| a rough floor | 42 of 42 drives, with jolts of 1.5 to 15 sigmas, a slow pace or no tags | where tags are seen only within 4 m, 2 of 6 are widened 1.3 times and fail. The other way, 2 of 18 drives that understate their noise 2 to 5 times were 5.0 and 5.4 sigma off, before 91e8770a |
+| a false survey | in 800 fresh worlds, every miss of over 6 sigma was within `protection_m` | in one of those a true claim was rejected, and a tag is 259 sigma off |
+
+I also found that three tags which have moved by 56, 64 and 72 cm, as a scale would move them, leave a tag 13 mm from the batch solution. I did not trace it, or find out whether it is new.
+All but the understated drives are expected failures, in `test_peers_news.py` and `test_lookalike_faults.py`.

@@ -41,5 +41,7 @@ def test_its_closures_there_cost_it_no_conditionals(table):
     assert not [x.first for x in flooded(table, Subject.CONDITIONAL) if x.first in CLOSED]
 
 
-def test_each_costs_it_one_piece(table):
-    assert len(CLOSED) <= len(flooded(table, Subject.PIECE)) < 1.5 * len(CLOSED)
+def test_each_costs_it_one_small_piece(table):
+    sizes = [len(x.body) for x in flooded(table, Subject.PIECE)]
+    assert len(CLOSED) <= len(sizes) < 1.5 * len(CLOSED)
+    assert np.median(sizes) < 330
