@@ -272,8 +272,8 @@ I did not check the bolder guard on rough pins (b74a4570), which is a change to 
 | fix | what held | what is left |
 | --- | --- | --- |
 | `/v1/pose` after a peer's news, asked ten times a second, with a prior that is 3 m off | surveys of tags in the map are covered as they arrive. A local frame that tags or closures tie stays right in its own frame | it is 87 to 110 sigma off for 1 to 1.5 s after a peer's priors, 1.9 s after *surveys* of tags that come with the peer's path, and 6 s after closures. `unsolved_news` is true all that time, but so it is in 71% and 86% of calls in healthy fleets of 3 and 8 |
-| a rough floor | 42 of 42 drives, with jolts of 1.5 to 15 sigmas, a slow pace or no tags | where tags are seen only within 4 m, 2 of 6 are widened 1.3 times and fail. The other way, 2 of 18 drives that understate their noise 2 to 5 times were 5.0 and 5.4 sigma off, before 91e8770a |
+| a rough floor | 42 of 42 drives, with jolts of 1.5 to 15 sigmas, a slow pace or no tags | where tags are seen only within 4 m, 3 of 6 are widened 1.3 to 1.4 times and fail. It was 2 before 91e8770a, which asks more of tags. In return, the worst two of 18 drives that understate their noise went from 5.0 and 5.4 sigma off to 3.8 and 3.4 |
 | a false survey | in 800 fresh worlds, every miss of over 6 sigma was within `protection_m` | in one of those a true claim was rejected, and a tag is 259 sigma off |
 
 I also found that three tags which have moved by 56, 64 and 72 cm, as a scale would move them, leave a tag 13 mm from the batch solution. I did not trace it, or find out whether it is new.
-All but the understated drives are expected failures, in `test_peers_news.py` and `test_lookalike_faults.py`.
+All four are expected failures, in `test_peers_news.py` and `test_lookalike_faults.py`.
