@@ -16,7 +16,8 @@ ARM_M, HEIGHT_M = 4.0, 2.0
 _LAST_RESORT = 1e6
 # A landmark that a piece holds no better than this may move far, and bend all that is measured from it by
 # the square of its move. The bend by a sigma may have so much χ². See journal/protection-levels.md.
-_LOOSE_M, _MOST_KINK = 0.02, 1e-5
+# In space another tree has lower triangles, which cost more than a slight bend does.
+_LOOSE_M, _MOST_KINK = 0.02, {2: 1e-5, 3: 1e-4}
 _LEAF_WEIGHT, _FAR_LESS = 100.0, 0.25
 _LENGTH, _ANGLE, _TORSION = int(Row.LENGTH), int(Row.ANGLE), int(Row.TORSION)
 
@@ -63,7 +64,7 @@ def _around_loose(rows: Ints, points: Floats, information: Floats) -> Ints:
         return total
 
     corners = sorted({*loose} & {*rows[rows[:, 0] == _ANGLE, 1].tolist()})
-    if not corners or (now := kink(rows)) < _MOST_KINK:
+    if not corners or (now := kink(rows)) < _MOST_KINK[points.shape[1]]:
         return rows
     weights = (np.where(sigmas[:, 0] >= sigmas[at, 0], _LEAF_WEIGHT, 1.0) for at in corners)
     best = min((tree_rows(points, each) for each in weights), key=kink)
