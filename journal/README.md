@@ -153,6 +153,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Measuring the settle time from outside](watching.md)
 - [The fault search](fault-search.md)
 - [The independent check](independent-check.md)
+- [An independent check of the planners' calls under faults](planners-under-faults.md)
 - [Power losses on real machines](real-power-losses.md)
 - [A check of the judges, tests and limits that changed after f84919f](check-of-changed-judges.md)
 - [Breaking the verdicts](breaking-the-verdicts.md)
