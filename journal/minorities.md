@@ -87,3 +87,8 @@ A dead robot lost two joints and its prior. A term now belongs to whichever of t
 | 130134 | a `protection_m` of 0.9 mm, where the batch has 2.4 | Not traced here |
 
 Most of these begin with a majority that vouches for an old disk, or with a lost archive. A life could also wait for the robots that its disk last had in reach, before it copies a sum. We did not build that, since it only makes the case rarer.
+
+## A term that its owner only thought was flooded
+
+Case 9102842 of `test_late_cases.py` stopped settling after a change of timing. A term's record had been withdrawn, but its owner still took it for flooded, and counted it. A peer waited for it for good.
+An owner now floods a pending term again when it hears of a withdrawal. That mends the case on beb67638. Later commits pass it either way, so no test holds this yet.
