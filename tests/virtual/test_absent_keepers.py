@@ -4,13 +4,20 @@ import pytest
 
 from driftmap.model.source import LinkEvent
 from driftmap.virtual.trial import Trial
-from tests.virtual.test_search import cases_in
+from tests.virtual.test_search import cases_in, require_no_violation
 
 
 @pytest.fixture(scope="module")
 def played():
-    trial = Trial(*cases_in("absent_keepers.json"), "clustered")
+    """Whether any forces go missing depends on which datagrams are lost. With this loss, two do."""
+    (case,) = cases_in("absent_keepers.json")
+    case.world.settings["radio.loss"] = 0.21
+    trial = Trial(case, "clustered")
     return trial, trial.run()
+
+
+def test_no_promise_is_broken_with_the_loss_that_the_seed_draws():
+    require_no_violation(*cases_in("absent_keepers.json"))
 
 
 @pytest.mark.xfail(strict=True, reason="no robot in reach has the forces of two closures on robot 4's poses")

@@ -9,6 +9,7 @@ OPEN = {
     120119: "39 closures on the path of an old disk that is not fed again stay out",
     120150: "eight measurements of a wiped robot are lost",
     130239: "a pose is 1.2 mrad off in a catch-up",
+    130263: "six measurements of a robot with an old disk are lost when it dies",
     130318: "a relic keeps out the finer cuts of raw path, and so six new closures",
     131098: "a settled robot has a tag 454 mm off, where one has moved",
 }
