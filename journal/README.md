@@ -29,6 +29,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [The mouth of an untagged tunnel](fringes.md)
 - [Where `deep` spends its time](cost-of-deep.md)
 - [A loader's stand stays raw if it has closures](stands.md)
+- [A custodian that is short of cores still joins its sums](slow-custodians.md)
 - [Shorter accounts](short-accounts.md)
 - [A robot's own history stays on its disk](history-on-disk.md)
 - [The newest pose, every peer's last pose, and a route's clearance](where-is-everyone.md)
@@ -48,6 +49,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 
 ## Lost disks, clocks and upgrades
 
+- [When one peer knows more of a robot than the rest](minorities.md)
 - [The robot's log](robot-log.md)
 - [Restarts, and what a belief may depend on](restarts.md)
 - [A restart leaves no sum and no term behind](joining-after-restarts.md)
@@ -63,6 +65,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 
 ## False measurements
 
+- [The calibration is a rival to every fault](calibration-as-a-rival.md)
 - [Judging closures: growth with exact tests, against GNC](outlier-judging.md)
 - [One cost decides between rival explanations](one-cost.md)
 - [A verdict has no history](verdicts-without-history.md)

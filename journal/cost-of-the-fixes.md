@@ -95,3 +95,25 @@ With seed 83105 at 916a3ca, on shared cores, 20 vehicles of `deep` took 35.1 s, 
 
 The main job at f51cea8 (seed 84517, one run, with one or two other processes beside its first nine minutes) kept all five promises and settled in 25.1 s, with a floor of 9.8 s.
 It took 64 ms of CPU, 86 MB and 7.38 kB/s. That is half as much CPU again as at 23628ea, and a fifth more bytes, on another seed. The 40 robots above show no such rise.
+
+## On one seed, against the last release
+
+f84919f and 0c56a28 ran alternately on 32 cores, with 400 robots of `underfold` for 120 s, seed 85211. All six runs kept all five promises. CPU and memory are of the median robot.
+
+| run, in order | settled, s | CPU, s | memory, MB |
+| --- | --- | --- | --- |
+| old | 17.6 | 6.6 | 63 |
+| new, on a busy host | 27.4 | 10.7 | 72 |
+| old, on a busy host | 24.9 | 7.9 | 63 |
+| new | 23.5 | 9.9 | 71 |
+| old | 14.6 | 5.9 | 63 |
+| new | 19.0 | 9.3 | 71 |
+
+So the rise is real, and it grows with the fleet. In virtual time on one seed, 093c487 took about 1.2 times the old CPU with 60 robots, and 1.4 times with 400. The profile is flat.
+Reviews of relics were 5% of it, and the pass over all states in each step 1.4%. A state had grown from 9 bytes to 47 with its pose, which was most of the added traffic; 10 have since been taken off.
+
+## The first whole shift
+
+Forty robots worked for 8 hours at c7f62b0 (seed 83301, speed 14, on 26 cores, with other work on the other six). All five promises held, they settled in 17.6 s, and the audit took 199 s.
+The feed fell up to 15 s behind. The manual's results have the hours. All five costs miss the aim of 1.2 times: raw records grew 1.53 times, CPU 1.22, memory 1.64, a solve 2.05 and a restart 3.91.
+Raw records were nearly level for four hours. Memory grew steadily, by about 4.6 MB an hour.
