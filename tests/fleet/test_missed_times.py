@@ -16,9 +16,9 @@ class LateError(Exception):
     pass
 
 
-def late(reason, strict=False):
-    """Not strict where a faster machine is in time."""
-    return pytest.mark.xfail(reason=reason, raises=LateError, strict=strict)
+def late(reason):
+    """The only mark that is not strict, since a real time depends on the machine."""
+    return pytest.mark.xfail(reason=reason, raises=LateError, strict=False)
 
 
 def require_in_time(out, cores, *arguments):
@@ -36,7 +36,7 @@ def require_in_time(out, cores, *arguments):
     ("case", "seed"),
     [
         pytest.param("halves", 9203, marks=late("the tightest cut needs 24 s for what crosses it")),
-        pytest.param("20-fragments", 9109, marks=late("the tightest cut needs over 30 s", strict=True)),
+        pytest.param("20-fragments", 9109, marks=late("the tightest cut needs over 30 s")),
     ],
 )
 def test_400_robots_settle_in_time_after_a_split(tmp_path, case, seed):

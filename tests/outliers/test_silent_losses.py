@@ -5,6 +5,7 @@ import pytest
 
 from driftmap.gaussian.factor import MINE, Kind
 from driftmap.geometry import GROUPS
+from tests.open_bugs import open_bug
 from tests.outliers import worlds
 from tests.outliers.stories import Graph, Laps, belief_of, survey
 from tests.outliers.test_stands import edge
@@ -62,11 +63,11 @@ def test_error_bars_cover_a_false_survey_that_beats_a_short_run(dim, seed):
     assert worlds.worst_sigmas(belief_of(GROUPS[dim], claims), tags) < 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cover of its conflict is too short")
+@open_bug("the truth is missed", "the cover of its conflict is too short")
 @pytest.mark.parametrize(("seed", "mistake"), [(12019, "prior"), (7026, "survey")])
 def test_error_bars_cover_a_rival_that_swings_a_path_far_round(seed, mistake):
     claims, _, tags = worlds.world(GROUPS[2], seed, [mistake])
-    assert worlds.worst_sigmas(belief_of(GROUPS[2], claims), tags) < 6
+    assert worlds.worst_sigmas(belief_of(GROUPS[2], claims), tags) < 6, "the truth is missed"
 
 
 def assert_protected(group, seed, mistakes):

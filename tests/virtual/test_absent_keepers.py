@@ -3,7 +3,9 @@
 import pytest
 
 from driftmap.model.source import LinkEvent
+from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Trial
+from tests.open_bugs import open_violation
 from tests.virtual.test_search import cases_in, require_no_violation
 
 
@@ -20,9 +22,13 @@ def test_no_promise_is_broken_with_the_loss_that_the_seed_draws():
     require_no_violation(*cases_in("absent_keepers.json"))
 
 
-@pytest.mark.xfail(strict=True, reason="no robot in reach has the forces of two closures on robot 4's poses")
+@open_violation(
+    "converges",
+    r"robot 4 is \d\.\d mm \(pose",
+    "no robot in reach has the forces of two closures on robot 4's poses",
+)
 def test_every_pose_ends_at_the_batch_solution(played):
-    assert played[1].violation is None
+    assert played[1].violation is None, describe(played[1])
 
 
 def test_the_robot_says_what_it_lacks_and_is_right_once_the_peer_is_in_reach(played):

@@ -2,23 +2,24 @@
 
 import pytest
 
+from tests.open_bugs import open_violation
 from tests.virtual.test_search import cases_in, require_no_violation
 
+LOST = "lost", r"robot \d has lost for good \d measurements"
+LEFT_OUT = "converges", r"robot \d lacks its own closure"
 OPEN = {
-    110051: "closures on path that three lives have cut differently are lost",
-    120119: "39 closures on the path of an old disk that is not fed again stay out",
-    120150: "eight measurements of a wiped robot are lost",
-    130239: "a pose is 1.2 mrad off in a catch-up",
-    130263: "six measurements of a robot with an old disk are lost when it dies",
-    130318: "a relic keeps out the finer cuts of raw path, and so six new closures",
-    131098: "a settled robot has a tag 454 mm off, where one has moved",
+    110051: open_violation(*LOST, "closures on path that three lives have cut differently are lost"),
+    120119: open_violation(*LEFT_OUT, "39 closures on the path of an old disk that is not fed stay out"),
+    120150: open_violation(*LOST, "eight measurements of a wiped robot are lost"),
+    130239: open_violation("means", r"robot 0 is \d\.\d mm \(pose", "a pose is 1.2 mrad off in a catch-up"),
+    130263: open_violation(*LOST, "six measurements of a robot with an old disk are lost when it dies"),
+    130318: open_violation(*LEFT_OUT, "a relic keeps out the finer cuts of raw path, and so six closures"),
+    131098: open_violation("false_settled", r".* mm \(landmark 7\)", "a tag that has moved is 454 mm off"),
 }
 
 
 def marked(case):
-    reason = OPEN.get(case.world.seed)
-    marks = [pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)] if reason else []
-    return pytest.param(case, marks=marks, id=str(case.world.seed))
+    return pytest.param(case, marks=OPEN.get(case.world.seed, ()), id=str(case.world.seed))
 
 
 @pytest.mark.parametrize("case", [*map(marked, cases_in("minorities.json", "short_minorities.json"))])

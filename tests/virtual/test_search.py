@@ -19,19 +19,11 @@ def cases_in(*names):
     return [c for name in names for c in msgspec.json.decode((HERE / name).read_bytes(), type=list[Case])]
 
 
-# By seed: the bug, and the check that it fails.
-OPEN = msgspec.json.decode((HERE / "open_cases.json").read_bytes(), type=dict[int, dict[str, str]])
 SLOW = {43, 70066, 70134, 110781, 111495, 111988, 7300273, 7300387, 7300716, 7300931, 7301135}  # Minutes.
 
 
-class OpenBugError(Exception):
-    pass
-
-
 def marked(case):
-    known = OPEN.get(case.world.seed)
-    marks = [pytest.mark.xfail(reason=known["bug"], raises=OpenBugError, strict=True)] if known else []
-    marks += [pytest.mark.long] * (case.world.seed in SLOW)
+    marks = [pytest.mark.long] * (case.world.seed in SLOW)
     return pytest.param(case, marks=marks, id=f"{case.world.kind}-{case.world.seed}")
 
 
@@ -40,8 +32,6 @@ KNOWN = cases_in("known_cases.json", "false_measurements.json", "named_seeds.jso
 
 def require_no_violation(case):
     outcome = Trial(case, "clustered").run()
-    if outcome.violation and outcome.violation.check == OPEN.get(case.world.seed, {}).get("check"):
-        raise OpenBugError(describe(outcome))
     assert outcome.violation is None, describe(outcome)
     assert outcome.examined > 0
 

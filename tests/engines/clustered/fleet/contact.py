@@ -47,7 +47,8 @@ def moments(fleet, robot, donor, seed, sums_last=False):
 
 def assert_nothing_is_lost(snapshots):
     assert len(snapshots) > 4
-    assert [gone for pair in pairwise(snapshots) if (gone := lost(*pair))] == []
+    losses = [gone for pair in pairwise(snapshots) if (gone := lost(*pair))]
+    assert not losses, f"evidence is lost: {losses}"
 
 
 def assert_each_is_right(snapshots, logs, within_m=0.01):

@@ -78,8 +78,9 @@ def test_holders_tell_it_from_the_first_without_the_robot_once_it_has_passed_a_m
     assert (swap.table.total("outcasts"), swap.table.total("unconfirmed")) == (3, 0)
 
 
-def test_so_they_do_if_every_old_neighbour_has_restarted():
-    swap = dead_after("summed", 280, reboots=(1, 2, 3))
+@pytest.mark.parametrize(("kind", "poses"), [("summed", 280), ("raw", 700)])
+def test_so_they_do_if_every_old_neighbour_has_restarted(kind, poses):
+    swap = dead_after(kind, poses, reboots=(1, 2, 3))
     swap.assert_first_drive_stands(1, 2, 3)
     assert (swap.table.total("outcasts"), swap.table.total("unconfirmed")) == (3, 0)
 

@@ -10,6 +10,7 @@ from driftmap.engines.clustered.path.planner import Planner
 from driftmap.formats import open_source
 from driftmap.outliers.map_graph import MapGraph
 from tests.engines.clustered.fleet.table import Table, demo, logs_in
+from tests.open_bugs import open_bug
 
 SMALL = {"mine.length_m": 80, "mine.tunnel_m": 40, "rates.speed_m_s": 2, "rates.poses_per_s": 5}
 
@@ -35,7 +36,7 @@ def test_a_start_checks_the_marks_of_only_the_newest_lives_against_the_log():
     assert 0 < checks[-1] < 1.5 * checks[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="accounts grow, and a stop promotes closures")
+@open_bug("what it holds grows", "accounts grow, and a stop promotes closures")
 def test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift():
     def held_after(duration_s):
         table = Table(demo(3, **SMALL, duration_s=duration_s, **{"outliers.closures": 0.03}) | {3: []})
@@ -49,10 +50,10 @@ def test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift():
     (tags, early), (same_tags, late) = held_after(120), held_after(360)
     if tags != same_tags:
         pytest.fail("the ground was not known")
-    assert late < 1.25 * early
+    assert late < 1.25 * early, "what it holds grows"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a robot is settled only once it has solved")
+@open_bug("every robot solves", "a robot is settled only once it has solved")
 def test_a_settled_fleet_can_meet_and_show_its_evidence_without_a_solve_on_each_robot():
     """As before a further shift, whose time is the number of robots times a solve of the map."""
     table = Table(demo(3, **SMALL, duration_s=20)).rest()
@@ -61,4 +62,4 @@ def test_a_settled_fleet_can_meet_and_show_its_evidence_without_a_solve_on_each_
             table.reboot(robot)
         for robot in table.rest().up:
             table.engine(robot).evidence()
-    assert solves.call_count < len(table.logs)
+    assert solves.call_count < len(table.logs), "every robot solves"

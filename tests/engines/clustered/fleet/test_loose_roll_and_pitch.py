@@ -8,8 +8,9 @@ from driftmap.model.measurements import Odometry, Tilt
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import with_prior
+from tests.open_bugs import open_bug
 
-MINIMA = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/loose-roll-and-pitch.md")
+MINIMA = open_bug("no batch solution is found", "see journal/loose-roll-and-pitch.md")
 
 
 @pytest.mark.parametrize("has_tilts", [True, pytest.param(False, marks=MINIMA)])
@@ -24,10 +25,11 @@ def test_it_settles_at_the_batch_solution(has_tilts):
             log.append(m)
     table = Table({0: with_prior(3, renumbered(log))}).rest()
     [finding] = table.findings()
-    assert finding.compared and finding.near and finding.smallest_ratio >= 1
+    assert finding.compared, "no batch solution is found"
+    assert finding.near and finding.smallest_ratio >= 1
 
 
-@MINIMA
+@open_bug("it is settled far from the batch", "see journal/loose-roll-and-pitch.md")
 def test_it_says_settled_only_near_the_batch_solution():
     rng, log = np.random.default_rng(1), []
     for m in drive(3, 200, seed=1, step_m=0.2, spacing_m=4):
@@ -36,4 +38,4 @@ def test_it_says_settled_only_near_the_batch_solution():
         elif rng.random() < 0.5:
             log.append(m)
     (table := Table({0: with_prior(3, renumbered(log))})).run_shift()
-    assert table.settle() is None or table.findings()[0].near
+    assert table.settle() is None or table.findings()[0].near, "it is settled far from the batch"

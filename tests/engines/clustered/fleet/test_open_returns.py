@@ -5,9 +5,10 @@ import pytest
 from driftmap.model.source import LinkEvent
 from tests.engines.clustered.fleet.table import Table, demo
 from tests.engines.clustered.fleet.test_mishaps import located
+from tests.open_bugs import open_bug
 
-ONE_WAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a session needs a handshake")
-LATE = pytest.mark.xfail(raises=AssertionError, reason="digests of absent robots still differ at 480 s")
+ONE_WAY = open_bug("nothing is carried", "a session needs a handshake")
+LATE = open_bug("a robot has not settled", "digests of absent robots still differ at 480 s")
 
 
 @pytest.mark.parametrize("flaw", [pytest.param("one way", marks=ONE_WAY), "delay"])
@@ -17,7 +18,7 @@ def test_a_poor_link_carries_evidence(flaw):
     if flaw == "one way":
         table.cut(1, 0)
     table.run_for(300.0)
-    assert 0 in table.included(1)
+    assert 0 in table.included(1), "nothing is carried"
 
 
 @pytest.mark.parametrize("delay_s", [11.0, pytest.param(30.0, marks=LATE)])
@@ -25,7 +26,7 @@ def test_robots_settle_over_slow_links_and_do_not_fill_them_with_repeats(delay_s
     links = [LinkEvent(0.0, a, a + 1, up=True, delay=delay_s, loss=0.05) for a in (0, 1)]
     table = Table(demo(3, duration_s=20), links)
     table.run_for(16 * delay_s)
-    assert [table.status(robot).settled for robot in table.up] == [True] * 3
+    assert [table.status(robot).settled for robot in table.up] == [True] * 3, "a robot has not settled"
     table.assert_exact()
     assert max(each["bytes_sent"] for each in table.status(1).links["neighbours"]) < 3000 * delay_s
 

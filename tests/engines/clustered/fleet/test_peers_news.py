@@ -7,6 +7,7 @@ from driftmap.model.measurements import Closure, Sighting
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_whereabouts import prior_at, surveys_at
+from tests.open_bugs import open_bug
 
 PRIORS = [prior_at(t, 2) for t in (1, 2, 3)]
 CLOSURES = [
@@ -50,6 +51,6 @@ def test_it_says_that_news_is_unsolved_until_it_is_right(poses):
     assert abs(poses[-1].mean[1]) < 0.2 and not poses[-1].unsolved_news
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is about 100 sigma off for 1 to 6 s")
+@open_bug("the truth is missed", "it is about 100 sigma off for 1 to 6 s")
 def test_its_error_bars_cover_that_news(poses):
-    assert all(map(is_covered, poses))
+    assert all(map(is_covered, poses)), "the truth is missed"

@@ -12,6 +12,7 @@ from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Table, demo, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure, located
+from tests.open_bugs import open_bug
 
 
 def in_a_row(logs, kbps=100):
@@ -177,7 +178,7 @@ def test_that_closure_is_used_since_its_pose_is_still_in_the_log():
     assert table.included(0)[0] == [[0, len(table.logs[0]) - 1]]
 
 
-@pytest.mark.xfail(strict=True, reason="each closure that waited costs its own ask, answer and fit")
+@open_bug("the letters grow", "each closure that waited costs its own ask, answer and fit")
 def test_the_letters_after_a_time_apart_follow_the_map_and_not_that_time():
     def sent_after(seconds):
         table = Table(demo(2, duration_s=seconds, **{"mine.length_m": 60, "rates.poses_per_s": 5}))
@@ -187,4 +188,4 @@ def test_the_letters_after_a_time_apart_follow_the_map_and_not_that_time():
         table.run_for(5.0)
         return sum(len(letter.body) for letter in table.rest().letters)
 
-    assert sent_after(240) < 1.5 * sent_after(60)
+    assert sent_after(240) < 1.5 * sent_after(60), "the letters grow"

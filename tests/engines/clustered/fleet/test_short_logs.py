@@ -12,6 +12,7 @@ from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure, located
 from tests.engines.clustered.fleet.test_rough_pins import solved, two_logs
 from tests.engines.clustered.fleet.test_tilts import tilted, with_prior
+from tests.open_bugs import open_bug
 
 
 def cut_short(table, robot, pose):
@@ -132,9 +133,9 @@ def test_a_raw_piece_with_tilts_is_cut_too(monkeypatch, end):
     table.rest().assert_exact()
 
 
-@pytest.mark.xfail(strict=True, reason="the guard ignores what the lost path's term says of the last pose")
+@open_bug("the closure is left out", "the guard ignores what the lost path's term says of the last pose")
 def test_a_mild_closure_just_beyond_the_guard_is_used():
     logs = {robot: located(280, 1 - robot, scale=2, step_m=0.02) for robot in (0, 1)}
     table = closed(cut_short(Table(logs).rest(), 1, 199), 199, sigma=[0.03, 0.03, 0.006])
-    assert table.status(0).left_out == []
+    assert table.status(0).left_out == [], "the closure is left out"
     assert_exact(table.rest(), 0.01, 0.001)

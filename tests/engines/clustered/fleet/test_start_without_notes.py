@@ -1,9 +1,8 @@
 """A start holds up every call, so its work should not grow with the shift."""
 
-import pytest
-
 from tests.engines.clustered.fleet.table import Overheard, Table
 from tests.engines.clustered.fleet.test_mishaps import located
+from tests.open_bugs import open_bug
 
 
 def share_replayed(monkeypatch, notes):
@@ -19,6 +18,6 @@ def test_a_start_does_not_read_the_whole_log_first(monkeypatch):
     assert share_replayed(monkeypatch, None) < 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="answers must hold the path, which was in them")
+@open_bug("most of the log is read", "answers must hold the path, which was in them")
 def test_a_start_without_notes_does_not_read_the_whole_log_first(monkeypatch):
-    assert share_replayed(monkeypatch, {}) < 0.5
+    assert share_replayed(monkeypatch, {}) < 0.5, "most of the log is read"

@@ -176,7 +176,7 @@ def test_a_peers_newest_pose_is_not_too_wide_beside_a_twin_tag():
     assert not [*wide_newest_poses(trial.fleet)]
 
 
-@pytest.mark.long
+@pytest.mark.timeout(1800)  # It takes four minutes on an idle core.
 def test_nor_in_space_among_tags_that_are_close_together():
     assert Trial(case_for(9900027), "clustered").run().violation is None
 
