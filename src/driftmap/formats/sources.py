@@ -1,6 +1,5 @@
 """Tells what kind of input a name or path is, and opens it."""
 
-import re
 from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
@@ -13,7 +12,7 @@ from driftmap.formats.jrl import read_jrl
 from driftmap.formats.mrclam import mrclam_files, read_mrclam
 from driftmap.formats.pose_graph import Options, PoseGraph
 from driftmap.formats.recording import Recording
-from driftmap.formats.text import files_in, suffix_of
+from driftmap.formats.text import files_in, in_natural_order, suffix_of
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
 from driftmap.world import Radio, Shift, load_scenario, scenario_names
@@ -95,4 +94,4 @@ def _one_a_robot(folder: Path, suffix: str) -> list[Path]:
         nested = [file for sub in folder.iterdir() if sub.is_dir() for file in files_in(sub, suffix)]
         # DPGO's robot folders may also hold its results.
         files = [file for file in nested if file.name.lower().startswith("measurements")] or nested
-    return sorted(files, key=lambda file: re.sub(r"\d+", lambda digits: digits[0].zfill(20), str(file)))
+    return in_natural_order(files)

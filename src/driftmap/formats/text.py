@@ -2,9 +2,10 @@
 
 import gzip
 import os
+import re
 import shutil
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any, TypeVar, cast
@@ -25,6 +26,11 @@ def plain_name(path: Path) -> Path:
 
 def suffix_of(path: Path) -> str:
     return plain_name(path).suffix.lower()
+
+
+def in_natural_order(files: Iterable[Path]) -> list[Path]:
+    """So that `robot2` comes before `robot10`."""
+    return sorted(files, key=lambda file: re.sub(r"\d+", lambda digits: digits[0].zfill(20), str(file)))
 
 
 def files_in(folder: Path, *suffixes: str) -> list[Path]:

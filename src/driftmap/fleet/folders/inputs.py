@@ -14,6 +14,7 @@ from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.folders.ledger import entries_in
 from driftmap.fleet.folders.shifts import today
 from driftmap.fleet.plan import Plan
+from driftmap.formats.bags.files import write_ahead_file
 from driftmap.formats.g2o import truths_beside
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Sighting, Survey
@@ -44,7 +45,7 @@ def save_input(draft: RunFolder, plan: Plan, source: Source) -> tuple[str | None
     original = given.resolve() if given.is_dir() else given
     if draft.path.resolve().is_relative_to(original):
         return str(original), False
-    beside = [file for file in (original, *truths_beside(original)) if file.is_file()]
+    beside = list(filter(Path.is_file, (original, write_ahead_file(original), *truths_beside(original))))
     files = list(_files_in(original, draft.path.resolve())) if original.is_dir() else beside
     if sum(file.stat().st_size for file in files) > MAX_COPY_BYTES:
         return str(original), False

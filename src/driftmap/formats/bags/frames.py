@@ -1,53 +1,75 @@
-"""ROS's tree of frames, and poses between two stamps."""
+"""ROS's tree of frames: which of them are on the robot, and where."""
 
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
+from driftmap.formats.bags.messages import POSE, Row, Stream
 from driftmap.formats.bags.settings import SPACE
+from driftmap.formats.bags.tracks import Track, is_pose
 from driftmap.model.arrays import Floats
 
-
-class Track(NamedTuple):
-    """One frame's poses in another, at rising times. With one pose it is fixed."""
-
-    times_s: Floats
-    poses: Floats
-
-    @classmethod
-    def of(cls, rows: Sequence[Sequence[float]] | Floats) -> "Track":
-        """From rows of a time and a pose, in any order. Repeats and rows that are no pose are left out."""
-        table = np.array(rows, dtype=float).reshape(-1, 8)
-        table = table[np.isfinite(table).all(axis=1) & table[:, 4:].any(axis=1)]
-        times_s, first = np.unique(table[:, 0], return_index=True)
-        return cls(times_s, SPACE.normalised(table[first, 1:]))
-
-    def at(self, times_s: Floats) -> Floats:
-        """Along the geodesic between its two nearest poses; beyond either end, that end."""
-        place = np.interp(times_s, self.times_s, np.arange(len(self.times_s)))
-        before, after = self.poses[np.floor(place).astype(int)], self.poses[np.ceil(place).astype(int)]
-        return SPACE.retract(before, SPACE.difference(before, after) * (place % 1)[:, None])
+_FIXED_IN_THE_WORLD = "odom", "map", "world", "earth"  # By convention.
 
 
-class Frames(dict[str, tuple[str, Track]]):
-    """By frame, its parent and its poses there."""
+def is_called(frame: str, name: str) -> bool:
+    """With any robot's prefix."""
+    return f"/{frame}".endswith(f"/{name.lstrip('/')}")
 
-    def pose(self, frame: str, within: str, times_s: Floats) -> Floats | None:
-        """None if nothing joins the two."""
-        ours, theirs = self._ancestry(frame), self._ancestry(within)
-        if (common := next((name for name in ours if name in theirs), None)) is None:
-            return None
-        return SPACE.between(*(self._down(line[: line.index(common)], times_s) for line in (theirs, ours)))
+
+class Body:
+    """The frames that hang under the odometry's moving frame, or under a frame to which that is bolted."""
+
+    def __init__(self, transforms: Mapping[Stream, list[Row]], base: str, fixed: Sequence[str]) -> None:
+        self.base, self._fixed = base, [*filter(None, fixed), *_FIXED_IN_THE_WORLD]
+        self._parents: dict[str, str] = {}
+        self._rows: dict[str, Floats] = {}
+        # A frame that is given two parents has the one that it is given more often.
+        for stream, listed in sorted(transforms.items(), key=lambda item: len(item[1])):
+            if (is_given := is_pose(rows := np.array(listed))).any():
+                self._parents[stream.child], self._rows[stream.child] = stream.parent, rows[is_given]
+        *line, top = self._ancestry(base)
+        self._root = next(filter(self._is_free, line), top)
+
+    @property
+    def is_listed(self) -> bool:
+        """Whether any transform names the base. If none does, nothing tells whose a sensor is."""
+        return self.base in self._parents or self.base in self._parents.values()
+
+    def is_fixed(self, frame: str) -> bool:
+        return frame != self.base and any(is_called(frame, name) for name in self._fixed)
+
+    def carries(self, frame: str) -> bool:
+        line = self._ancestry(frame)
+        return self._root in line and not any(map(self.is_fixed, line[: line.index(self._root)]))
+
+    def is_elsewhere(self, frame: str) -> bool:
+        """Whether the tree puts that frame in the world or on another robot."""
+        line = self._ancestry(frame)
+        is_placed = any(map(self.is_fixed, line)) or line[-1] in self._ancestry(self.base)
+        return self.is_fixed(frame) or (self.is_listed and is_placed and not self.carries(frame))
+
+    def pose(self, frame: str, times_s: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
+        """Of a frame that it carries, in the base. `on_the_clock` picks the rows that have those times."""
+        ours, base = (self._in_root(each, times_s, on_the_clock) for each in (frame, self.base))
+        return SPACE.between(base, ours)
+
+    def _in_root(self, frame: str, times_s: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
+        poses, line = np.tile(SPACE.identity(), (len(times_s), 1)), self._ancestry(frame)
+        for name in line[: line.index(self._root)]:
+            rows = self._rows[name]
+            own = Track.of(on_the_clock(rows)).at(times_s) if self._moves(name) else Track.of(rows[:1]).poses
+            poses = SPACE.compose(own, poses)
+        return poses
 
     def _ancestry(self, frame: str) -> list[str]:
         line = [frame]
-        while line[-1] in self and self[line[-1]][0] not in line:
-            line.append(self[line[-1]][0])
+        while line[-1] in self._parents and self._parents[line[-1]] not in line:
+            line.append(self._parents[line[-1]])
         return line
 
-    def _down(self, line: Sequence[str], times_s: Floats) -> Floats:
-        poses = np.tile(SPACE.identity(), (len(times_s), 1))
-        for name in line:
-            poses = SPACE.compose(self[name][1].at(times_s), poses)
-        return poses
+    def _is_free(self, frame: str) -> bool:
+        return self._moves(frame) or self.is_fixed(self._parents[frame])
+
+    def _moves(self, frame: str) -> bool:
+        return bool(np.ptp(self._rows[frame][:, POSE], axis=0).any())

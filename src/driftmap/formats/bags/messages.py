@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -14,99 +14,95 @@ from driftmap.model.errors import InputError
 
 _ODOMETRY, _TRANSFORMS = "nav_msgs/msg/Odometry", ("tf2_msgs/msg/TFMessage", "tf/msg/tfMessage")
 _LISTS, _IDS = ("detections", "markers", "transforms"), ("id", "marker_id", "fiducial_id")
+_NO_VARIANCES, _NO_TURN = (0.0,) * 6, (0.0, 0.0, 0.0, 1.0)
 
+# The columns of a row. The order is the message's place in the bag. The time is the stamp or the time of
+# logging, as the settings say. The variances are an odometry's speeds', or a detection's.
+ORDER, LOGGED, STAMP, TIME, POSE, POSITION, VARIANCES = 0, 1, 2, 3, slice(4, 11), slice(4, 7), slice(11, 17)
 Row = tuple[float, ...]
+
+
+class Stream(NamedTuple):
+    """What a series of rows is of."""
+
+    topic: str
+    parent: str  # The frame in which they are stated.
+    child: str  # The frame that they place. A detector's list names none.
+    tags: tuple[int, ...] = ()  # A tag's number, or the numbers of a bundle, ascending.
 
 
 @dataclass
 class Contents:
-    """A time is a stamp or the time of logging, as the settings say. A `logged` one is always the latter."""
-
     topics: dict[str, str]  # With their types.
-    odometry_topic: str = ""
-    frames: tuple[str, str] = "", ""  # Those of the odometry's topic: where it is fixed, and what moves.
-    odometry: list[Row] = field(default_factory=list)  # Logged, time and pose.
-    twist_variances: list[Any] = field(default_factory=list)
-    # By parent and child: logged, time and pose. A static transform has one row.
-    transforms: dict[tuple[str, str], list[Row]] = field(default_factory=lambda: defaultdict(list))
-    # By the sensor's frame and the tag's number: logged, time, position, and the largest stated variance.
-    detections: dict[tuple[str, int], list[Row]] = field(default_factory=lambda: defaultdict(list))
+    odometry_topic: str  # As it was set or found. It is empty if any topic of transforms may have it.
+    tag_topics: set[str]  # Those that were set.
+    odometry: dict[Stream, list[Row]] = field(default_factory=lambda: defaultdict(list))
+    transforms: dict[Stream, list[Row]] = field(default_factory=lambda: defaultdict(list))
+    detections: dict[Stream, list[Row]] = field(default_factory=lambda: defaultdict(list))
 
 
 def contents_of(path: Path, settings: Settings) -> Contents:
     try:
-        from rosbags.highlevel import AnyReader
-        from rosbags.typesys import Stores, get_typestore
+        from driftmap.formats.bags.storage import opened
     except ImportError:
-        raise InputError("a ROS bag needs driftmap's extra `bags`: pip install rosbags") from None
-    try:
-        with AnyReader([path], default_typestore=get_typestore(Stores.LATEST)) as bag:
-            reader = _Reader({each.topic: each.msgtype for each in bag.connections}, settings)
-            wanted = [each for each in bag.connections if reader.wants(each.topic)]
-            for connection, logged_ns, data in bag.messages(wanted) if wanted else ():
-                reader.take(connection.topic, logged_ns / 1e9, bag.deserialize(data, connection.msgtype))
-    except InputError:
-        raise
-    except Exception as error:  # A damaged bag fails in the libraries of its storage, each in its own way.
-        raise InputError(f"it can't be read as a ROS bag: {error or type(error).__name__}") from None
+        raise InputError("a ROS bag needs driftmap's extra `bags`: pip install -U rosbags") from None
+    with opened(path) as bag:
+        reader = _Reader({name: topic.kind for name, topic in bag.topics.items()}, settings)
+        for order, (topic, logged_s, message) in enumerate(bag.messages(reader.wanted())):
+            reader.take(topic, (order, logged_s), message)
     return reader.contents
 
 
 class _Reader:
     def __init__(self, topics: Mapping[str, str], settings: Settings) -> None:
         self._settings, self._topics, self._tag_frame = settings, topics, re.compile(settings.tag_frames)
-        self._frame_of_tag: dict[int, str] = {}
-        self.contents = Contents(dict(topics), self._odometry_topic())
-        self._tag_topics = {name for name, kind in topics.items() if kind in _TRANSFORMS}
-        if settings.tags:
-            names = [name.strip() for name in settings.tags.split(",") if name.strip() != "none"]
-            self._tag_topics = {self._named("tags", name) for name in names}
-
-    def wants(self, topic: str) -> bool:
-        return (
-            topic in (self.contents.odometry_topic, *self._tag_topics) or self._topics[topic] in _TRANSFORMS
+        names = [name.strip() for name in settings.tags.split(",") if name.strip() not in ("", "none")]
+        self.contents = Contents(
+            dict(topics), self._odometry_topic(), {self._named("tags", name) for name in names}
         )
 
-    def take(self, topic: str, logged_s: float, message: Any) -> None:
+    def wanted(self) -> list[str]:
+        named = self.contents.odometry_topic, *self.contents.tag_topics
+        return [topic for topic, kind in self._topics.items() if topic in named or kind in _TRANSFORMS]
+
+    def take(self, topic: str, arrival: Row, message: Any) -> None:
+        """`arrival` is the message's order and its time of logging."""
         if self._topics[topic] in _TRANSFORMS:
             for transform in message.transforms:
-                self._take_transform(topic, logged_s, transform)
+                self._take_transform(topic, arrival, transform)
         elif topic == self.contents.odometry_topic:
-            self.contents.frames = _frame(message.header.frame_id), _frame(message.child_frame_id)
+            stream = Stream(topic, _frame(message.header.frame_id), _frame(message.child_frame_id))
             pose = _pose(message.pose.pose.position, message.pose.pose.orientation)
-            self.contents.odometry.append((logged_s, self._time_s(message.header, logged_s), *pose))
-            self.contents.twist_variances.append(message.twist.covariance[::7].copy())
+            row = *self._times(arrival, message.header), *pose, *message.twist.covariance[::7].tolist()
+            self.contents.odometry[stream].append(row)
         else:
-            for tag, header, numbers in _detections(topic, message):
-                row = logged_s, self._time_s(header, logged_s), *numbers
-                self.contents.detections[_frame(header.frame_id), tag].append(row)
+            for tags, header, numbers in _detections(topic, message):
+                stream = Stream(topic, _frame(header.frame_id), "", tags)
+                self.contents.detections[stream].append((*self._times(arrival, header), *numbers))
 
-    def _take_transform(self, topic: str, logged_s: float, message: Any) -> None:
-        parent, child = _frame(message.header.frame_id), _frame(message.child_frame_id)
+    def _take_transform(self, topic: str, arrival: Row, message: Any) -> None:
+        stream = Stream(topic, _frame(message.header.frame_id), _frame(message.child_frame_id))
         pose = _pose(message.transform.translation, message.transform.rotation)
-        row = logged_s, self._time_s(message.header, logged_s), *pose
+        row = *self._times(arrival, message.header), *pose, *_NO_VARIANCES
+        tag = self._tag_frame.fullmatch(stream.child)
         if topic.endswith("tf_static"):
-            self.contents.transforms[parent, child] = [row]
-        elif (tag := self._tag_frame.fullmatch(child)) and (tag[1] or "").isdecimal():
-            if topic not in self._tag_topics:
-                return
-            if (other := self._frame_of_tag.setdefault(int(tag[1]), child)) != child:
-                raise InputError(f"{other} and {child} are both tag {int(tag[1])}; choose with tag_frames")
-            self.contents.detections[parent, int(tag[1])].append((*row[:5], 0.0))
-        else:
-            self.contents.transforms[parent, child].append(row)
+            self.contents.transforms[stream] = [row]
+        elif not (tag and (tag[1] or "").isdecimal()):
+            self.contents.transforms[stream].append(row)
+        elif topic in self.contents.tag_topics or not self._settings.tags:
+            self.contents.detections[stream._replace(tags=(int(tag[1]),))].append(row)
 
-    def _time_s(self, header: Any, logged_s: float) -> float:
-        return logged_s if self._settings.clock == "log" else header.stamp.sec + header.stamp.nanosec / 1e9
+    def _times(self, arrival: Row, header: Any) -> Row:
+        stamp_s = header.stamp.sec + header.stamp.nanosec / 1e9
+        return *arrival, stamp_s, arrival[LOGGED] if self._settings.clock == "log" else stamp_s
 
     def _odometry_topic(self) -> str:
-        """Empty if the odometry is among the transforms."""
         found = [name for name, kind in self._topics.items() if kind == _ODOMETRY]
         if self._settings.odometry:
             topic = self._named("odometry", self._settings.odometry)
             if (kind := self._topics[topic]) not in (_ODOMETRY, *_TRANSFORMS):
                 raise InputError(f"{topic} holds {kind}; set odometry to one of {[*found, '/tf']}")
-            return topic * (kind == _ODOMETRY)
+            return topic
         if len(found) > 1:
             raise InputError(f"it has several topics of odometry; set odometry to one of {', '.join(found)}")
         return "".join(found)
@@ -121,11 +117,11 @@ class _Reader:
         return found[0]
 
 
-def _detections(topic: str, message: Any) -> Iterator[tuple[int, Any, Row]]:
-    """Each tag's number, header, position and variance. Detectors' types differ, but share field names."""
+def _detections(topic: str, message: Any) -> Iterator[tuple[tuple[int, ...], Any, Row]]:
+    """Each one's numbers, header, pose and variances. Detectors' types differ, but share field names."""
     if hasattr(message, "marker_ids"):
         for tag, pose in zip(message.marker_ids, message.poses, strict=True):
-            yield int(tag), message.header, (*_point(pose.position), 0.0)
+            yield (int(tag),), message.header, (*_point(pose.position), *_NO_TURN, *_NO_VARIANCES)
         return
     items = next((getattr(message, name) for name in _LISTS if hasattr(message, name)), [message])
     for item in items:
@@ -140,9 +136,9 @@ def _detections(topic: str, message: Any) -> Iterator[tuple[int, Any, Row]]:
                 f"{topic} gives no tags' poses in a frame, perhaps only their pixels; set tags to a topic "
                 "that does, which for a ROS 2 detector is usually /tf"
             )
-        variances = next((x.covariance[:15:7] for x in layers if hasattr(x, "covariance")), [0.0])
-        if len(tags):  # A bundle of tags has one pose, which stands for its lowest number.
-            yield int(tags.min()), headers[-1], (*_point(point), max(variances))
+        variances = next((x.covariance[::7] for x in layers if hasattr(x, "covariance")), _NO_VARIANCES)
+        if len(tags):
+            yield tuple(sorted(map(int, tags))), headers[-1], (*_point(point), *_NO_TURN, *variances)
 
 
 def _frame(name: str) -> str:

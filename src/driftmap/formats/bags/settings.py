@@ -1,7 +1,7 @@
 """What a user can say about bags."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Annotated, Literal
 
 import msgspec
@@ -13,6 +13,9 @@ from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
 SPACE = GROUPS[3]
+TAG_WORDS = "tag|marker|fiducial|aruco"
+
+Note = Callable[[str], None]  # Tells the user what was assumed, and which setting would change it.
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -22,11 +25,12 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     tags: str = ""  # Topics, separated by commas, or "none".
     odom_frame: str = "odom"
     base_frame: str = ""
-    tag_frames: str = r"(?i).*(?:tag|marker|fiducial|aruco|\d+h\d+).*?[:_-]?(\d+)"
+    tag_frames: str = rf"(?i).*(?:(?:{TAG_WORDS})(?:s|id)?(?![a-z])|\d+h\d+).*?(?<!\d)(?<!\dh)(\d+)"
     sensor_offset: str | list[float] = ""
     clock: Literal["stamp", "log"] = "stamp"
     dimension: Literal[2, 3] | None = None
     poses_per_s: Annotated[float, msgspec.Meta(gt=0, le=1000)] = 10.0
+    longest_gap_s: Annotated[float, msgspec.Meta(gt=0)] | None = None
     sigma_m: Sigma | None = None
     odometry_sigma_m: Sigma | None = None  # These two are the drift in one second.
     odometry_sigma_rad: Sigma | None = None
@@ -42,6 +46,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         except re.error as error:
             raise InputError(f"tag_frames is no regular expression: {error}") from None
         return settings
+
+    def drift(self) -> Floats:
+        """The odometry's six sigmas after one second, with NaN for those that are not given."""
+        return np.repeat(np.array([self.odometry_sigma_m, self.odometry_sigma_rad], dtype=float), 3)
 
     def offset(self) -> Floats | None:
         """The sensor's pose in the base frame, if it is given."""

@@ -1,0 +1,157 @@
+"""A bag's odometry, as the stretches in which it is unbroken, with each message's noise."""
+
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.formats.bags.frames import is_called
+from driftmap.formats.bags.messages import ORDER, TIME, VARIANCES, Contents, Stream
+from driftmap.formats.bags.settings import Note, Settings
+from driftmap.formats.bags.tracks import Track, by_time, is_pose, longest_silence_s
+from driftmap.formats.timeline import CLOCK_JUMP_S
+from driftmap.model.arrays import Bools, Floats
+from driftmap.model.errors import InputError
+
+# Drivers state no variance as zero, and an axis that they don't measure as a huge one.
+_MOST_VARIANCE = 100.0
+_ERROR_LASTS_S = 0.1  # How long an error in a stated speed is taken to last.
+_USUAL_DRIFT = 0.02, 0.01  # In one second, in metres and radians.
+
+
+@dataclass(frozen=True, eq=False)
+class Period:
+    """A part of the bag in which the clock never steps back."""
+
+    first: float  # The orders of its first message, and of the next period's.
+    stop: float
+    odometry: Floats  # Its rows.
+
+    @property
+    def is_whole_bag(self) -> bool:
+        return (self.first, self.stop) == (-np.inf, np.inf)
+
+    def among(self, rows: Floats) -> Floats:
+        return rows[(self.first <= rows[:, ORDER]) & (rows[:, ORDER] < self.stop)]
+
+
+class Stretch(NamedTuple):
+    """Odometry with no loss, no gap and no step of the clock in it."""
+
+    period: Period
+    path: Track
+    drifts: Floats  # By pose: the six sigmas after one second.
+    is_stated: Bools  # Which of those the messages state.
+    slow_s: float = 0.0  # What puts its times on the last stretch's clock.
+
+
+def find_odometry(contents: Contents, settings: Settings, note: Note) -> tuple[str, str, Floats]:
+    """The frame in which it is fixed, the one that moves, and its rows."""
+    base, streams = settings.base_frame.lstrip("/"), list(contents.odometry)
+    if not streams:
+        stream = _among_transforms(contents, settings)
+        return stream.parent, stream.child, np.array(contents.transforms[stream])
+    if len(found := [each for each in streams if each.child == base] or streams) > 1:
+        raise InputError(
+            f"{contents.odometry_topic} has several odometries ({_pairs(streams)}); set base_frame to the "
+            "frame that one of them moves"
+        )
+    stream = found[0]
+    if not base and (base := stream.child) in ("", stream.parent):
+        note("the odometry names no frame that moves; if that is not base_link, set base_frame")
+        base = "base_link"
+    return stream.parent, base, np.array(contents.odometry[stream])
+
+
+def _among_transforms(contents: Contents, settings: Settings) -> Stream:
+    moving = [stream for stream, rows in contents.transforms.items() if len(rows) > 1]
+    found = [
+        stream
+        for stream in moving
+        if is_called(stream.parent, settings.odom_frame)
+        and is_called(stream.child, settings.base_frame or stream.child)
+        and contents.odometry_topic in ("", stream.topic)
+    ]
+    found = [stream for stream in found if stream.child == settings.base_frame.lstrip("/")] or found
+    if len(found) != 1:
+        raise InputError(
+            f"no one transform is the odometry. Set odometry to one of {', '.join(contents.topics)}, or "
+            f"odom_frame and base_frame to those of a transform that moves ({_pairs(moving) or 'none'})"
+        )
+    return found[0]
+
+
+def _pairs(streams: list[Stream]) -> str:
+    return ", ".join(f"{stream.parent} to {stream.child}" for stream in streams)
+
+
+def stretches_of(rows: Floats, settings: Settings, note: Note) -> list[Stretch]:
+    """From rows in the order in which they were recorded."""
+    rows = rows[np.sort(np.unique(np.nan_to_num(rows[:, TIME:]), axis=0, return_index=True)[1])]
+    periods = _periods(rows)
+    if len(periods) > 1:
+        note("its clock steps back, so the path has a break there")
+    stated = np.where(is_variance(rows[:, VARIANCES]), rows[:, VARIANCES], 0.0).max(axis=0)
+    is_ever_sure = not _is_unsure(rows).all()
+    stretches = [
+        Stretch(period, Track.of(part), *_drifts(part[:, VARIANCES], stated, settings))
+        for period in periods
+        for part in _unbroken(by_time(period.odometry), is_ever_sure, settings, note)
+    ]
+    if not stretches:
+        advice = "; its stamps don't rise, so set clock=log" * (len(by_time(rows)) == 1 < len(rows))
+        raise InputError(f"it has under two poses of odometry{advice}")
+    for at in reversed(range(len(stretches) - 1)):
+        earlier, later = stretches[at : at + 2]
+        times_s = earlier.path.times_s
+        gap_s = later.path.times_s[0] - times_s[-1]
+        step_s = 0.0 if 0 < gap_s <= CLOCK_JUMP_S else gap_s - (times_s[-1] - times_s[-2])
+        stretches[at] = earlier._replace(slow_s=later.slow_s + step_s)
+    return stretches
+
+
+def _periods(rows: Floats) -> list[Period]:
+    """One message that is out of order is no step of the clock. Two that are behind the two before are."""
+    times_s = np.concatenate([[-np.inf], rows[:, TIME], [np.inf]])
+    steps = 1 + np.flatnonzero((times_s[2:-1] < times_s[1:-2]) & (times_s[3:] < times_s[:-3]))
+    bounds = pairwise([-np.inf, *rows[steps, ORDER], np.inf])
+    return [Period(*orders, part) for orders, part in zip(bounds, np.split(rows, steps), strict=True)]
+
+
+def _unbroken(rows: Floats, is_ever_sure: bool, settings: Settings, note: Note) -> list[Floats]:
+    is_lost = ~is_pose(rows) | _is_unsure(rows) & is_ever_sure
+    gaps_s = np.diff(rows[:, TIME])
+    is_gap = gaps_s > min(settings.longest_gap_s or longest_silence_s(rows[:, TIME]), CLOCK_JUMP_S)
+    parts = np.split(np.arange(len(rows)), 1 + np.flatnonzero(is_gap | is_lost[1:] | is_lost[:-1]))
+    parts = [part for part in parts if len(part) > 1]
+    breaks = [slice(earlier[-1], later[0]) for earlier, later in pairwise(parts)]
+    if any(is_lost[each].any() for each in breaks):
+        note("the odometry says that it was lost, so the path has a break there")
+    if silences_s := [gaps_s[each].max() for each in breaks if not is_lost[each].any()]:
+        note(
+            f"the odometry's stamps leap by up to {max(silences_s):,.1f} s, so the path has a break there; "
+            "set longest_gap_s if it kept counting meanwhile"
+        )
+    return [rows[part] for part in parts]
+
+
+def _is_unsure(rows: Floats) -> Bools:
+    """Visual odometry says that it is lost with a huge variance on every axis."""
+    return np.asarray((rows[:, VARIANCES] >= _MOST_VARIANCE).all(axis=1))
+
+
+def is_variance(variances: Floats) -> Bools:
+    """As opposed to a placeholder."""
+    return (variances > 0) & (variances < _MOST_VARIANCE)
+
+
+def _drifts(variances: Floats, largest: Floats, settings: Settings) -> tuple[Floats, Bools]:
+    """From the speeds' covariance. A pose's is the whole path's or a constant, and never one step's.
+
+    Where a message states none for an axis, the drift is the usual one, or the `largest` that any states.
+    """
+    is_stated = is_variance(variances)
+    drifts = np.sqrt(np.where(is_stated, variances, largest) * _ERROR_LASTS_S)
+    drifts = np.where(is_stated, drifts, np.maximum(drifts, np.repeat(_USUAL_DRIFT, 3)))
+    return np.where(np.isnan(given := settings.drift()), drifts, given), is_stated

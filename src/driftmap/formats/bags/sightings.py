@@ -1,0 +1,132 @@
+"""The detections that the robot's own sensors made, each once, placed in the odometry's frame."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.formats.bags.frames import Body
+from driftmap.formats.bags.messages import LOGGED, ORDER, POSITION, STAMP, TIME, VARIANCES, Row, Stream
+from driftmap.formats.bags.odometry import Period, Stretch
+from driftmap.formats.bags.settings import SPACE, Note, Settings
+from driftmap.formats.bags.tracks import by_time
+from driftmap.model.arrays import Floats
+from driftmap.model.errors import InputError
+
+_MOST_LATENCY_S = 1.0  # From a picture to its detection.
+
+
+class Seen(NamedTuple):
+    """One sensor's sightings of one tag from one stretch, in the order of time."""
+
+    stream: Stream
+    stretch: int
+    rows: Floats
+    points: Floats
+
+    @property
+    def variances(self) -> Floats:
+        """The largest that each states for its position."""
+        return self.rows[:, VARIANCES][:, :3].max(axis=1)
+
+
+def own_detections(detections: Mapping[Stream, list[Row]], body: Body, note: Note) -> dict[Stream, Floats]:
+    """A shared `/tf` also has other robots' detections, and may have tags' planned places."""
+    if elsewhere := sorted(filter(body.is_elsewhere, {stream.parent for stream in detections})):
+        note(f"tags under {', '.join(elsewhere)} are left out, since no such frame hangs under {body.base}")
+    return {stream: np.array(rows) for stream, rows in detections.items() if stream.parent not in elsewhere}
+
+
+def sightings_of(
+    detections: Mapping[Stream, Floats],
+    body: Body,
+    stretches: Sequence[Stretch],
+    settings: Settings,
+    note: Note,
+) -> Iterator[Seen]:
+    offsets = _offsets({stream.parent for stream in detections}, body, settings)
+    periods = dict.fromkeys(stretch.period for stretch in stretches)
+    for sensor in {stream.parent for stream in detections}:
+        rows = np.vstack([rows for stream, rows in detections.items() if stream.parent == sensor])
+        _require_one_clock(np.concatenate([_lags_s(period.among(rows), period) for period in periods]))
+    for stream, rows in _merged(detections):
+        is_placed = np.isfinite(rows[:, POSITION]).all(axis=1) & rows[:, POSITION].any(axis=1)
+        if not is_placed.all():
+            note("detections with no position, as from a camera that is not calibrated, are left out")
+        in_period = {period: _on_the_clock(rows[is_placed], period) for period in periods}
+        for number, (period, path, *_) in enumerate(stretches):
+            seen = in_period[period]
+            seen = seen[(path.times_s[0] <= seen[:, TIME]) & (seen[:, TIME] <= path.times_s[-1])]
+            if not len(times_s := seen[:, TIME]):
+                continue
+            if (mount := offsets.get(stream.parent)) is None:
+                mount = body.pose(stream.parent, times_s, period.among)
+            points = SPACE.from_local(SPACE.compose(path.at(times_s), mount), seen[:, POSITION])
+            if not (is_known := np.isfinite(points).all(axis=1)).all():
+                note("detections are left out where a gap in the transforms hides the sensor's pose")
+            if not is_known.any():
+                continue
+            if np.ptp(points[is_known], axis=0).any() and not np.ptp(seen[:, POSITION], axis=0).any():
+                note(f"tag {stream.tags[0]} is left out, since it moves exactly as {stream.parent} does")
+            else:
+                yield Seen(stream, number, seen[is_known], points[is_known])
+
+
+def _offsets(sensors: set[str], body: Body, settings: Settings) -> dict[str, Floats]:
+    """The pose that the user gave, under the name of the one sensor that it can be meant for."""
+    unplaced = sorted(sensor for sensor in sensors if not body.carries(sensor))
+    if (offset := settings.offset()) is None:
+        if unplaced:
+            raise InputError(
+                f"no transform on the robot leads from {body.base} to the sensor's frame {unplaced[0]}. Give "
+                "the whole bag, with its /tf_static; or set base_frame to the frame that the odometry moves, "
+                "or sensor_offset=x,y,z,qx,qy,qz,qw"
+            )
+        return {}
+    if len(meant := unplaced or sorted(sensors)) > 1:
+        raise InputError(
+            f"sensor_offset is one sensor's pose, and the tags are seen from {' and '.join(meant)}; set tags "
+            "or tag_frames to one sensor's"
+        )
+    return dict.fromkeys(meant, offset)
+
+
+def _merged(detections: Mapping[Stream, Floats]) -> Iterator[tuple[Stream, Floats]]:
+    """By sensor and tag. A detection that came twice, or on two topics, is there once."""
+    alike: dict[tuple[str, tuple[int, ...]], list[Stream]] = defaultdict(list)
+    for stream in detections:
+        alike[stream.parent, stream.tags].append(stream)
+    for (_, tags), streams in alike.items():
+        if len(names := sorted({stream.child for stream in streams} - {""})) > 1:
+            raise two_tags_error(*names[:2], number=tags[0])
+        rows = np.vstack([detections[stream] for stream in streams])
+        said = np.column_stack([rows[:, STAMP], rows[:, POSITION]])
+        yield max(streams, key=lambda each: each.child), rows[np.sort(np.unique(said, True, axis=0)[1])]
+
+
+def two_tags_error(*frames: str, number: int) -> InputError:
+    return InputError(f"{' and '.join(frames)} are both tag {number}; choose with tag_frames")
+
+
+def _lags_s(rows: Floats, period: Period) -> Floats:
+    """How far each row's time is behind that of the odometry that came with it. It is NaN where none did."""
+    arrival = LOGGED if period.is_whole_bag else ORDER  # The times of logging may step with the stamps.
+    odometry = period.odometry[np.argsort(period.odometry[:, arrival])]
+    return (
+        np.interp(rows[:, arrival], odometry[:, arrival], odometry[:, TIME], np.nan, np.nan) - rows[:, TIME]
+    )
+
+
+def _require_one_clock(lags_s: Floats) -> None:
+    if len(lags_s := lags_s[~np.isnan(lags_s)]) and np.abs(lags_s).min() > _MOST_LATENCY_S:
+        raise InputError(
+            f"the tags' stamps are {abs(np.median(lags_s)):.1f} s from the odometry's, so they are on "
+            "another clock; set clock=log to go by when each message was logged"
+        )
+
+
+def _on_the_clock(rows: Floats, period: Period) -> Floats:
+    """Those of that period. A picture from before a step of the clock may be detected after it."""
+    rows = period.among(rows)
+    return by_time(rows if period.is_whole_bag else rows[np.abs(_lags_s(rows, period)) <= _MOST_LATENCY_S])

@@ -1,0 +1,50 @@
+"""A frame's poses over time, and which times they vouch for."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.formats.bags.messages import POSE, TIME
+from driftmap.formats.bags.settings import SPACE
+from driftmap.model.arrays import Bools, Floats
+
+_SHORTEST_GAP_S, _SHORTEST_GAP_PERIODS = 1.0, 5  # A silence is a gap if it is longer than both.
+
+
+def is_pose(rows: Floats) -> Bools:
+    """A driver that has no pose gives NaN, or a quaternion of zeros."""
+    return np.asarray(np.isfinite(rows[:, POSE]).all(axis=1) & rows[:, POSE][:, 3:].any(axis=1))
+
+
+def by_time(rows: Floats) -> Floats:
+    """The first row of each time, in the order of time."""
+    return rows[np.unique(rows[:, TIME], return_index=True)[1]]
+
+
+def longest_silence_s(times_s: Floats) -> float:
+    """The longest interval among those rising times that is no gap."""
+    period_s = float(np.median(np.diff(times_s))) if len(times_s) > 2 else 0.0
+    return max(_SHORTEST_GAP_S, _SHORTEST_GAP_PERIODS * period_s)
+
+
+class Track(NamedTuple):
+    """One frame's poses in another, at rising times."""
+
+    times_s: Floats
+    poses: Floats
+
+    @classmethod
+    def of(cls, rows: Floats) -> "Track":
+        rows = by_time(rows[is_pose(rows)])
+        return cls(rows[:, TIME], SPACE.normalised(rows[:, POSE]))
+
+    def at(self, times_s: Floats) -> Floats:
+        """Along the geodesic between its two nearest poses. It is NaN beyond its ends, and in a gap."""
+        if not len(self.poses):
+            return np.full((len(times_s), 7), np.nan)
+        place = np.interp(times_s, self.times_s, np.arange(len(self.times_s)))
+        before, after = np.floor(place).astype(int), np.ceil(place).astype(int)
+        moves = SPACE.difference(self.poses[before], self.poses[after]) * (place % 1)[:, None]
+        is_known = (self.times_s[0] <= times_s) & (times_s <= self.times_s[-1])
+        is_known &= self.times_s[after] - self.times_s[before] <= longest_silence_s(self.times_s)
+        return np.where(is_known[:, None], SPACE.retract(self.poses[before], moves), np.nan)
