@@ -6,12 +6,14 @@ out a restart or a broken connection by itself, for as long as its patience last
 
 import http.client
 import math
+import socket
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import TYPE_CHECKING, Literal, Self, TypeVar
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import parse_qsl, urlencode, urlsplit
 
 import msgspec
 import numpy as np
@@ -39,6 +41,7 @@ if TYPE_CHECKING:
 PoseId = int | Literal["now"]  # "now" is the robot's newest pose.
 POST_MEASUREMENTS = 2000  # At most this many in one request, and in one page that is read back.
 _JOINT_TAGS = 100  # In one query.
+_LONGEST_HOLD_S = 3600.0
 _TRY_AGAIN = (429, 503)
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.02, 1.0
 
@@ -242,13 +245,24 @@ class RobotClient:
         self, route: ArrayLike, walls: "Walls", confidence: float = 0.95, radius_m: float = 0.0
     ) -> "Clearance":
         """How far a vehicle of that radius stays from the walls, on straight legs between those points."""
-        from driftmap.clearance import clearance_of  # It brings SciPy, which nothing else here needs.
+        from driftmap.clearance import clearance_of  # Nothing else here needs SciPy or Shapely.
 
         def protection_m(tags: Ints) -> float:
             groups = np.array_split(tags, len(tags) // _JOINT_TAGS + 1)
             return max(float(self.joint(some.tolist()).protection_m.max()) for some in groups)
 
-        return clearance_of(route, walls, self.map(), protection_m, confidence, radius_m)
+        def covariances_of(pairs: Ints) -> Floats:
+            groups = np.array_split(pairs, len(pairs) // _JOINT_TAGS + 1)
+            return np.concatenate([self._covariances_in_plan(some) for some in groups])
+
+        return clearance_of(route, walls, self.map(), protection_m, confidence, radius_m, covariances_of)
+
+    def _covariances_in_plan(self, pairs: Ints) -> Floats:
+        """For each pair of tags, the joint covariance of the first one's x and y and the second one's."""
+        tags, places = np.unique(pairs, return_inverse=True)
+        joint = self.joint(tags.tolist())
+        rows = (places[..., None] * joint.landmark_means.shape[1] + [0, 1]).reshape(-1, 4)
+        return joint.covariance[rows[:, :, None], rows[:, None, :]]
 
     def status(self) -> Status:
         return self._get(Status, "/v1/status", {})
@@ -260,7 +274,8 @@ class RobotClient:
     def get(self, path: str, parameters: Mapping[str, object] | None = None) -> bytes:
         """Any call's answer as it came. Parameters that are None are left out."""
         given = {name: value for name, value in (parameters or {}).items() if value is not None}
-        return self._call("GET", f"{path}?{urlencode(given, safe=',:')}" if given else path)
+        target = f"{path}?{urlencode(given, safe=',:')}" if given else path
+        return self._call("GET", target, held_s=_held_s(target))
 
     def _get(self, kind: type[T], path: str, parameters: Mapping[str, object]) -> T:
         try:
@@ -271,13 +286,14 @@ class RobotClient:
     def _no_robot(self, error: Exception) -> RobotError:
         return RobotError(f"{self.url} did not answer as a robot does: {error}", 200)
 
-    def _call(self, method: str, target: str, body: bytes | None = None) -> bytes:
+    def _call(self, method: str, target: str, body: bytes | None = None, held_s: float = 0.0) -> bytes:
         """Its patience begins when the first try ends, since a reply may be held. A silence counts in it."""
         give_up_s, pause_s = None, _FIRST_PAUSE_S
         while True:
             reused, silent_s = self._connection.sock is not None, 0.0
             try:
                 self._connection.request(method, target, body, self._headers)
+                self._wait_while_held(held_s)
                 response = self._connection.getresponse()
                 reply = response.read()
             except (OSError, http.client.HTTPException) as error:
@@ -297,6 +313,29 @@ class RobotClient:
                 raise failure
             time.sleep(pause_s)
             pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+
+    def _wait_while_held(self, held_s: float) -> None:
+        """A reply that is held on purpose is no silence, so long as the robot answers another call."""
+        connection, until_s = self._connection, time.monotonic() + held_s
+        while time.monotonic() < until_s:
+            with suppress(TimeoutError):
+                connection.sock.recv(1, socket.MSG_PEEK)
+                return
+            with closing(
+                http.client.HTTPConnection(connection.host, connection.port, connection.timeout)
+            ) as other:
+                other.request("HEAD", "/v1/pulse", headers=self._headers)
+                other.getresponse()
+
+
+def _held_s(target: str) -> float:
+    """How long a robot may hold its reply: a pulse waits for a change, and a peer's poses come by radio."""
+    parts = urlsplit(target)
+    given = dict(parse_qsl(parts.query))
+    if parts.path == "/v1/pulse" and "after" in given:
+        with suppress(ValueError):  # The robot says what is wrong with it.
+            return float(given.get("wait", 30.0))
+    return _LONGEST_HOLD_S if parts.path == "/v1/poses" and "robot" in given else 0.0
 
 
 def _refusal(status: int, reply: bytes) -> RobotError:

@@ -38,9 +38,18 @@ def test_a_client_that_forgets_the_error_bars_fails_on_both_counts(monkeypatch):
     def careless(route, walls, tags, *more):
         return clearance_of(route, walls, replace(tags, covariances=0 * tags.covariances), *more)
 
-    monkeypatch.setattr(routes, "clearance_of", careless)
+    monkeypatch.setattr("driftmap.clearance.clearance_of", careless)
     [finding] = findings_for(world := gallery(), world.answers()[0])
     assert all(any(words in fault for fault in finding.faults) for words in ("than the batch", "than it has"))
+
+
+@pytest.mark.parametrize(("name", "value"), [("route.DRIFT", 0.015), ("sight.SIGHT_M", 18.0)])
+def test_a_client_that_takes_too_little_drift_fails(monkeypatch, name, value):
+    snapshot = (world := gallery()).answers()[0]
+    bare = replace(snapshot, landmarks=snapshot.landmarks.where(snapshot.landmarks.ids == 0))
+    assert not findings_for(world, bare)[0].faults
+    monkeypatch.setattr(f"driftmap.clearance.{name}", value)
+    assert "more clearance than the batch" in findings_for(world, bare)[0].faults[0]
 
 
 def test_a_map_in_a_local_frame_has_no_route():

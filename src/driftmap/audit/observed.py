@@ -72,6 +72,7 @@ class Leg:
     aside_m: float  # which is so far away.
     room_m: float  # Between a vehicle on that line and either wall.
     confidence: float
+    points: Floats
     tags: Ints
     clearances_m: Floats
 

@@ -1,7 +1,7 @@
 """The client's clearance on a robot's map, beside the batch solution and the truth.
 
 Each route is one straight leg in a straight tunnel, so the audit needs none of the client's geometry:
-the room is the distance to one wall, less the map's error towards it.
+the room is the distance to one wall, less the map's error towards it, less the drift since the last tag.
 """
 
 from collections.abc import Sequence
@@ -21,6 +21,7 @@ from driftmap.model.beliefs import Estimates
 from driftmap.model.source import Truth
 
 _ROUNDING_M = 1e-6
+_SIGHT_M, _DRIFT = 15.0, 0.02  # As the manual has them, whatever the client goes by.
 
 
 def examine_clearances(
@@ -38,6 +39,12 @@ def examine_clearances(
     return findings
 
 
+def _unseen_m(given: Leg, tags: Estimates) -> Floats:
+    """How far the vehicle must have driven, by any way, since it could see the tag that it goes by."""
+    ranges_m = np.linalg.norm(tags.means[tags.ids.searchsorted(given.tags), :2] - given.points[:, :2], axis=1)
+    return (ranges_m - _SIGHT_M).clip(0)
+
+
 def _note(
     finding: Finding,
     given: Leg,
@@ -49,10 +56,11 @@ def _note(
     if (given.tags < 0).any() or UNKNOWN in found or not solution.ties.tied(found, MINE).all():
         return  # It claims no room, or else its map is at fault.
     gate, across = chdtri(2, 1 - given.confidence), given.across
+    room_m = given.room_m - given.aside_m - np.sqrt(gate) * _DRIFT * _unseen_m(given, tags)
 
     def excess_m() -> Floats:
         variances = solution.covariances(found, MINE)[:, :2, :2] @ across @ across
-        return given.clearances_m - (given.room_m - given.aside_m - LEAST_RATIO * np.sqrt(gate * variances))
+        return given.clearances_m - (room_m - LEAST_RATIO * np.sqrt(gate * variances))
 
     if len(doubted := np.unique(found[(excess_m() > _ROUNDING_M) & ~solution.exact(found, MINE)])):
         solution.sharpen([(variable, MINE) for variable in doubted.tolist()])

@@ -1,0 +1,74 @@
+"""Refuses a drawing and a map that can't be laid on each other, and names the cause."""
+
+from dataclasses import replace
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from driftmap.clearance.placing import (
+    NOWHERE,
+    floors_at_their_heights,
+    floors_in_plan,
+    is_under_another,
+    nearest,
+)
+from driftmap.model.arrays import Bools, Floats
+from driftmap.model.beliefs import Estimates
+from driftmap.model.errors import InputError
+from driftmap.world.walls import Walls
+
+_WITNESSES, _AGREE_M = 3, 0.5  # A shift is tried if so many buried tags need the same one, to within that.
+_FURTHEST_SHIFT_M = 20.0
+_SAME_ORIGIN = "the drawing needs the map's origin, which in degrees or feet is the first line's first vertex"
+
+
+def refuse_a_misfit(tags: Estimates, beside: Estimates, walls: Walls) -> None:
+    """For a route that sees no tag. `beside` are the tags that are near it in plan."""
+    if len(tags.ids) and _is_buried(tags, walls).all():
+        raise InputError(
+            f"no tag of the map is in a drawn tunnel: the tags are at {_extent(tags.means)}, and the tunnels "
+            f"at {_extent(walls.middles)}; {_SAME_ORIGIN}"
+        )
+    in_plan = floors_in_plan(beside, walls)
+    if not len(in_plan.points):
+        return
+    floors = floors_at_their_heights(beside, in_plan)
+    if not len(floors.points):
+        tags_m, floor_m = np.median(beside.means[in_plan.points, 2]), np.median(in_plan.feet[:, 2])
+        raise InputError(
+            f"the tags along the route are at a height of {tags_m:.1f} m, and the drawn floor at "
+            f"{floor_m:.1f} m; the drawing needs the map's heights"
+        )
+    if tags.means.shape[1] == 2 and np.isin(floors.points, floors.points[is_under_another(floors)]).all():
+        raise InputError(
+            "two levels overlap all along the route, and the map has no heights to say which its tags are on"
+        )
+
+
+def refuse_a_shift(tags: Estimates, walls: Walls) -> None:
+    """Raises if tags are deep in the drawn rock because the whole map is shifted against the drawing.
+
+    Tags in tunnels that aren't drawn are in the rock too. But a shift that frees those buries others.
+    """
+    is_buried = _is_buried(tags, walls)
+    buried = tags.means[is_buried, :2]
+    places = nearest(walls.floors_near(buried, _FURTHEST_SHIFT_M), len(buried))
+    ways_out = (places.feet[:, :2] - buried)[places.slabs != NOWHERE]
+    witnesses = KDTree(ways_out).query_ball_point(ways_out, _AGREE_M, return_length=True)
+    if witnesses.max(initial=0) < _WITNESSES:
+        return
+    x, y = ways_out[witnesses.argmax()]
+    if not _is_buried(replace(tags, means=tags.means[:, :2] + [x, y]), walls)[~is_buried].any():
+        raise InputError(
+            f"{len(buried)} tags of the map are deep in the drawn rock, and the map fits better if it is "
+            f"moved by {x:.1f}, {y:.1f} m; {_SAME_ORIGIN}"
+        )
+
+
+def _is_buried(tags: Estimates, walls: Walls) -> Bools:
+    return ~np.isin(np.arange(len(tags.ids)), floors_in_plan(tags, walls).points)
+
+
+def _extent(points: Floats) -> str:
+    (west, south), (east, north) = points[:, :2].min(axis=0), points[:, :2].max(axis=0)
+    return f"x {west:.0f} to {east:.0f}, y {south:.0f} to {north:.0f}"
