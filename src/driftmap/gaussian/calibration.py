@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.gaussian import regular
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
@@ -30,7 +31,7 @@ def spreads_for(group: Group, moments: Floats) -> Floats:
     """
     spreads = likely_errors(group)
     for _ in range(2):
-        errors = np.abs(np.linalg.solve(moments[:-1, :-1] + np.diag(spreads**-2), moments[:-1, -1]))
+        errors = np.abs(regular.solve(moments[:-1, :-1] + np.diag(spreads**-2), moments[:-1, -1]))
         if not (errors > spreads)[:LAG].any():
             break
         spreads[:LAG] = np.maximum(spreads, errors)[:LAG]

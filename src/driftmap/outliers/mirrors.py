@@ -83,7 +83,7 @@ class _Sides:
                     listed.discard(some[0])
                 if _chi2(trial) < _chi2(self._best) - _ROUNDING:
                     self._best = trial
-        tied = np.array([points for chi2, points in minima if chi2 < _chi2(self._best) + self._tie])
+        tied = np.array([points for chi2, points in minima if chi2 - _chi2(self._best) < self._tie])
         places = [x for x in self._best.elsewhere if x[0] in listed or self._is_open(x[0], excess)]
         for node, points in zip(nodes, tied.swapaxes(0, 1), strict=True):
             here = self._best.inliers.values[node, : self._dim]

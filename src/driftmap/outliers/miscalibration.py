@@ -17,7 +17,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from driftmap.gaussian import tables
+from driftmap.gaussian import regular, tables
 from driftmap.gaussian.calibration import (
     GYRO,
     STRETCH,
@@ -359,10 +359,10 @@ def _likeliest(
         cases = np.vstack([spreads, *(np.where(is_changed, spread, spreads) for spread in tried)])
         sigmas = cases[:, kinds]
         scaled = np.eye(len(kinds)) + information * sigmas[:, None] * sigmas[:, :, None]
-        means = sigmas * np.linalg.solve(scaled, (sigmas * scores)[..., None])[..., 0]
+        means = sigmas * regular.solve(scaled, (sigmas * scores)[..., None])[..., 0]
         costs = np.linalg.slogdet(scaled)[1] - means @ scores + (cases > 0) @ prices
         if not costs[best := np.round(costs, 2).argmin()] < costs[0]:  # Without tags, two kinds tie.
-            return costs[0], means[0], sigmas[0, :, None] * np.linalg.inv(np.linalg.cholesky(scaled[0])).T
+            return costs[0], means[0], sigmas[0, :, None] * regular.inverse(regular.cholesky(scaled[0])).T
         spreads = cases[best]
 
 

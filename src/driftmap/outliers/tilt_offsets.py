@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from driftmap.gaussian import tables
+from driftmap.gaussian import regular, tables
 from driftmap.gaussian.calibration import TILT, likely_errors
 from driftmap.gaussian.factor import Factor
 from driftmap.gaussian.gate import gate
@@ -91,10 +91,10 @@ class Leaning:
             spread, misses = spread + _ANY_HEIGHT_M**2, misses - np.median(misses)
 
         def given(kept: Ints) -> Floats:
-            pulls = np.linalg.solve(spread[np.ix_(kept, kept)], slopes[kept])
+            pulls = regular.solve(spread[np.ix_(kept, kept)], slopes[kept])
             return _posterior(self._information + slopes[kept].T @ pulls, self._scores + misses[kept] @ pulls)
 
-        gains = np.linalg.solve(np.eye(len(_KINDS)) + self._information, slopes.T).T
+        gains = regular.solve(np.eye(len(_KINDS)) + self._information, slopes.T).T
         kept = _agreeing(misses - gains @ self._scores, spread + gains @ slopes.T)
         if 2 * len(kept) <= len(nodes) or not all(given(kept[kept != n]).any() for n in kept):
             return None
@@ -136,7 +136,7 @@ def _agreeing(misses: Floats, spread: Floats) -> Ints:
     """Those that are left once each that the others contradict has gone, the worst first."""
     kept = np.arange(len(misses))
     while len(kept):
-        weights = np.linalg.inv(spread[np.ix_(kept, kept)])
+        weights = regular.inverse(spread[np.ix_(kept, kept)])
         if (chi2 := (weights @ misses[kept]) ** 2 / weights.diagonal()).max() < gate(1):
             break
         kept = np.delete(kept, chi2.argmax())
@@ -158,8 +158,8 @@ def _posterior(information: Floats, scores: Floats) -> Floats:
     axes, values = axes[:, values > 0], values[values > 0]
     information, scores, sigmas = (axes * values) @ axes.T, axes @ (scores @ axes), _SPREADS[:, _KINDS]
     scaled = np.eye(len(scores)) + information * sigmas[:, None] * sigmas[:, :, None]
-    means = sigmas * np.linalg.solve(scaled, (sigmas * scores)[..., None])[..., 0]
+    means = sigmas * regular.solve(scaled, (sigmas * scores)[..., None])[..., 0]
     best = (np.linalg.slogdet(scaled)[1] - means @ scores + _PRICE * (_SPREADS > 0).sum(axis=1)).argmin()
     return np.column_stack(
-        [means[best], sigmas[best, :, None] * np.linalg.inv(np.linalg.cholesky(scaled[best])).T]
+        [means[best], sigmas[best, :, None] * regular.inverse(regular.cholesky(scaled[best])).T]
     )

@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from driftmap.gaussian import regular
 from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches, ints
@@ -75,7 +76,7 @@ def _of_one_robot(gaps: Floats, roots: Floats, spreads: Floats, most: float) -> 
 
     def fit(errors: Floats, share: float = 1.0) -> Bools:
         residuals = times(roots, errors)
-        weighted = np.linalg.solve(spreads + share * np.eye(2), residuals[..., None])[..., 0]
+        weighted = regular.solve(spreads + share * np.eye(2), residuals[..., None])[..., 0]
         return np.asarray((residuals * weighted).sum(axis=1) < most)
 
     together = _MEDIAN_VARIANCE / windows.shape[1]
@@ -90,12 +91,12 @@ def _of_broken_pieces(selection: Selection) -> Iterator[Factor]:
     group = selection.solution.problem.group
     for x in (claim.factor for claim in dict(selection.stretches) if claim.is_broken):
         if x and x.up is not None:
-            spread = np.linalg.inv(x.root)
+            spread = regular.inverse(x.root)
             mean = spread @ x.target
             turn = group.rotation(group.retract(x.pose_values[0], mean[:6]))
             axes = level_axes(up := (x.up + mean[6:]) @ turn)
             moves = axes[:, :2].T @ np.hstack([np.cross(np.eye(3), up), turn.T]) @ spread[3:]
-            root = np.linalg.solve(np.linalg.cholesky(moves @ moves.T), axes[:, :2].T)
+            root = regular.solve(regular.cholesky(moves @ moves.T), axes[:, :2].T)
             yield Factor(
                 x.poses[0], (), x.pose_values[:0], (), x.landmark_values, root, np.zeros(2), up=axes[:, 2]
             )

@@ -12,6 +12,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.path.screening.slips import odd_steps
+from driftmap.gaussian import regular
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.motion import reckon
 from driftmap.geometry import Group
@@ -29,7 +30,7 @@ def _ridged(matrices: Floats) -> Floats:
 
 
 def is_refuted(gaps: Floats, covariances: Floats) -> Bools:
-    chi2 = np.einsum("ni,ni->n", gaps, np.linalg.solve(_ridged(covariances), gaps[..., None])[..., 0])
+    chi2 = np.einsum("ni,ni->n", gaps, regular.solve(_ridged(covariances), gaps[..., None])[..., 0])
     return np.asarray(chi2 > _gate(gaps.shape[1]))
 
 
@@ -85,7 +86,7 @@ class Surveyed:
             return
         self._centre = self._centre if len(self._centre) else points[0]
         slopes = self._group.generators(points - self._centre)
-        weighted = np.linalg.solve(_ridged(covariances), slopes)
+        weighted = regular.solve(_ridged(covariances), slopes)
         self._information = self._information + np.einsum("nai,naj->ij", slopes, weighted)
         self._vector = self._vector + np.einsum("nai,na->i", weighted, gaps)
         self._spread = np.linalg.pinv(self._information, rcond=_RIDGE, hermitian=True)

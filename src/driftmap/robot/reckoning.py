@@ -14,6 +14,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.chain import noise_roots
 from driftmap.engines.clustered.wire.singles import Single
+from driftmap.gaussian import regular
 from driftmap.gaussian.widening import pose_turns, widened
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats
@@ -44,7 +45,7 @@ class Fix(NamedTuple):
 
 
 def _covariances(measurements: Sequence[Noisy], size: int) -> Floats:
-    spreads = np.linalg.inv(noise_roots(measurements, size))
+    spreads = regular.inverse(noise_roots(measurements, size))
     return spreads @ spreads.mT
 
 
@@ -98,7 +99,7 @@ class _Track:
 
     def survey(self, places: Places, surveys: Sequence[Single], noise_scale: float) -> None:
         group, tags, points = self.group, [x.seen for x in surveys], np.array([x.value for x in surveys])
-        spreads = np.linalg.inv(np.array([x.root for x in surveys])) * noise_scale
+        spreads = regular.inverse(np.array([x.root for x in surveys])) * noise_scale
         gaps, both = places.gaps(MINE_FRAME, tags, points, spreads @ spreads.mT)
         if self.frame == MINE_FRAME:
             # One that supersedes takes the place of others, which may be sharper, even if it agrees.

@@ -11,6 +11,7 @@ import numpy as np
 
 from driftmap.engines.loopy.sweep import covariances_of, held, sweep
 from driftmap.engines.loopy.table import Table
+from driftmap.gaussian import regular
 from driftmap.geometry.group import Group, times
 from driftmap.geometry.vertical import tilt_residual
 from driftmap.model.arrays import Floats, Ints
@@ -90,7 +91,7 @@ class Graph:
     def _step(self, variables: Ints, gaussians: Floats) -> Floats:
         """From the variables' values to the means of these Gaussians."""
         slope = gaussians[..., -1] - times(gaussians[..., :-1], self.variables["at"][variables])
-        step = np.linalg.solve(held(gaussians[..., :-1]), slope[..., None])[..., 0]
+        step = regular.solve(held(gaussians[..., :-1]), slope[..., None])[..., 0]
         return step.clip(-MAX_STEP, MAX_STEP)
 
     def _linearised(self, rows: Ints) -> Floats:

@@ -13,6 +13,7 @@ import numpy as np
 from driftmap.engines.loopy.intake import Intake
 from driftmap.engines.loopy.sweep import held
 from driftmap.engines.loopy.wire import Messages, Packed, Topic, moved
+from driftmap.gaussian import regular
 from driftmap.gaussian.message import PoseKey
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
@@ -30,7 +31,7 @@ def product(parts: list[Messages]) -> Messages:
     total, eta = np.zeros((len(ids), *precisions.shape[1:])), np.zeros((len(ids), means.shape[1]))
     np.add.at(total, slot, precisions)
     np.add.at(eta, slot, times(precisions, means - means[first][slot]))  # Offsets, as coordinates are large.
-    shift = np.linalg.solve(held(total), eta[..., None])[..., 0]
+    shift = regular.solve(held(total), eta[..., None])[..., 0]
     return Messages(parts[0].frame, ids, means[first] + shift, total)
 
 

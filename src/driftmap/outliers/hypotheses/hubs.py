@@ -10,6 +10,7 @@ from itertools import product
 
 import numpy as np
 
+from driftmap.gaussian import regular
 from driftmap.outliers.gating.growth import Growth
 
 _ROUNDING = 0.1  # In χ².
@@ -60,7 +61,7 @@ def surveyed_hubs(growth: Growth) -> dict[int, int]:
                 :, :dim
             ] @ factor.root.T
             one = np.eye(len(residual))
-            weight = one - predicted if state.on[at] else np.linalg.inv(one + predicted)
+            weight = one - predicted if state.on[at] else regular.inverse(one + predicted)
             pull = residual if state.on[at] else weight @ residual
             gains = -np.einsum("ni,ni->n", shifts, 2 * pull + shifts @ weight)
         if gains.max() > _ROUNDING:

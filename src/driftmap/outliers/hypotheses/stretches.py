@@ -13,6 +13,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.spatial import KDTree
 
+from driftmap.gaussian import regular
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches, ints, starts_of
@@ -104,7 +105,7 @@ def _effects(solution: Solution, jacobian: csr_array, stretches: Ints) -> Floats
 def errors_of(solution: Solution, doubted: Strained) -> Iterator[tuple[Claim, Floats]]:
     """Each of those stretches, with the error in its motion for which it gives way."""
     gives = doubted.gives[:, : solution.problem.group.dof, None]
-    errors = np.linalg.solve(roots_of(solution, doubted.claims), gives)[..., 0]
+    errors = regular.solve(roots_of(solution, doubted.claims), gives)[..., 0]
     return zip((solution.problem.claims[at] for at in doubted.claims.tolist()), errors, strict=True)
 
 
@@ -129,8 +130,8 @@ def _mends(growth: Growth, stretches: Ints, ways: Floats, opposed: Ints) -> bool
     solution, dim = growth.state.solution, growth.problem.group.dim
     jacobian, residual = solution.whitened(spread(opposed, _NEIGHBOURS))
     effects = _effects(solution, jacobian, stretches)
-    whiten = np.linalg.inv(
-        np.linalg.cholesky(np.eye(len(residual)) + solution.sigma.between(jacobian, jacobian))
+    whiten = regular.inverse(
+        regular.cholesky(np.eye(len(residual)) + solution.sigma.between(jacobian, jacobian))
     )
     moves, residual = whiten @ effects @ roots_of(solution, stretches)[:, :, :dim] @ ways, whiten @ residual
     shares = np.linalg.pinv(moves) @ residual

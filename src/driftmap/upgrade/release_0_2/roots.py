@@ -12,6 +12,7 @@ import math
 
 import numpy as np
 
+from driftmap.gaussian import regular
 from driftmap.model.arrays import Bools, Floats
 from driftmap.upgrade.release_0_2.codes import Bits
 
@@ -90,7 +91,7 @@ def _following(points: Floats, guides: Floats, at: Floats, dim: int) -> Floats:
     weighed = (weights[:, None, None] * motions).reshape(-1, lever.shape[1])
     inertia = weighed[:, dim:].T @ motions.reshape(weighed.shape)[:, dim:]
     inertia += np.eye(len(inertia)) * (1e-9 * weights @ np.square(arms).sum(axis=1) + 1e-12)
-    turn = np.linalg.solve(inertia, weighed[:, dim:].T)
+    turn = regular.solve(inertia, weighed[:, dim:].T)
     return np.vstack([weighed[:, :dim].T + lever[:, dim:] @ turn, turn])
 
 

@@ -9,7 +9,7 @@ from driftmap.engines.clustered.answers.placing import origins_of
 from driftmap.engines.clustered.chain.chain import NO_TILTS, Chain
 from driftmap.engines.clustered.chain.window import Window, grown
 from driftmap.engines.clustered.path.segments import Linear, Segments
-from driftmap.gaussian import motion
+from driftmap.gaussian import motion, regular
 from driftmap.gaussian.factor import MINE, PoseKey
 from driftmap.gaussian.message import with_up
 from driftmap.model.arrays import Floats, Ints
@@ -93,7 +93,7 @@ def _freed(window: Window, count: int) -> tuple[Linear, Floats]:
     is_free = np.zeros(rows.shape[1], dtype=np.bool_)
     is_free[dof * both : dof * both + width] = True
     triangle = np.asarray(np.linalg.qr(np.hstack([rows[:, is_free], rows[:, ~is_free]]), mode="r"))
-    shared = linear.gains[:, :, is_free[:-1]] @ np.linalg.inv(triangle[:width, :width])
+    shared = linear.gains[:, :, is_free[:-1]] @ regular.inverse(triangle[:width, :width])
     follows = -shared @ triangle[:width, width:]
     means = motion.moved(linear.means, motion.rotations_of(linear.means), follows[..., -1].copy(), 1.0)
     gains, spreads = (

@@ -8,6 +8,7 @@ from typing import Self
 
 import numpy as np
 
+from driftmap.gaussian import regular
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Noisy, Odometry, Sighting, Tilt
@@ -23,7 +24,7 @@ def noise_roots(measurements: Sequence[Noisy], size: int) -> Floats:
         roots = np.eye(size) / _table(sigmas, size)[:, None, :]
     if full := [i for i, m in enumerate(measurements) if m.sigma is None]:
         information = np.array([measurements[i].information for i in full])
-        roots[full] = np.linalg.cholesky((information + information.mT) / 2, upper=True)
+        roots[full] = regular.cholesky((information + information.mT) / 2).mT
     return roots
 
 

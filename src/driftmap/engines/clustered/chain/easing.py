@@ -11,6 +11,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import TOLERANCE_M, Fit, Settled
+from driftmap.gaussian import regular
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
 from driftmap.geometry.group import TINY
@@ -55,7 +56,7 @@ def _blurred(fit: Fit, blur_m: float) -> Chain:
     # For the root R and the blur's covariance B, the whitened noise is now I + R B Rᵀ.
     stacked = np.concatenate([np.tile(np.eye(dim), (len(seen), 1, 1)), blurs[:, :, None] * seen.roots.mT], 1)
     noise = np.asarray(np.linalg.qr(stacked, mode="r"))
-    roots = np.linalg.qr(np.linalg.solve(noise.mT, seen.roots), mode="r")
+    roots = np.linalg.qr(regular.solve(noise.mT, seen.roots), mode="r")
     return replace(chain, sightings=replace(seen, roots=np.ascontiguousarray(roots)))
 
 

@@ -14,7 +14,7 @@ import numpy as np
 from driftmap.engines.clustered.chain import kernels, plumb, spots
 from driftmap.engines.clustered.chain.chain import Chain, Tilts
 from driftmap.engines.clustered.chain.steering import steered
-from driftmap.gaussian import motion
+from driftmap.gaussian import motion, regular
 from driftmap.gaussian.message import Gaussian, with_up
 from driftmap.model.arrays import Floats, Ints
 
@@ -219,7 +219,7 @@ class Elimination:
             return Given(
                 *kernels.substitute(self.tops, np.eye(dof, len(self.triangle)), np.zeros((dof, dof)))
             )
-        inverse = np.linalg.inv(self.triangle[:dof, :dof])
+        inverse = regular.inverse(self.triangle[:dof, :dof])
         gain = -inverse @ self.triangle[:dof]
         gain[:, :dof] = 0
         return Given(*kernels.substitute(self.tops, gain, inverse @ inverse.T))
@@ -245,7 +245,7 @@ class Settled(NamedTuple):
         """A root of the landmarks' covariance, by the chain's measurements and those messages."""
         dof = self.fit.chain.group.dof
         rows = np.vstack([self.last.triangle[dof:-1, dof:], self.fit.gauge(), *map(self.fit.rows_of, near)])
-        return np.linalg.inv(np.linalg.qr(rows[:, :-1], mode="r"))
+        return regular.inverse(np.linalg.qr(rows[:, :-1], mode="r"))
 
 
 def alignment(source: Floats, target: Floats) -> tuple[Floats, Floats]:

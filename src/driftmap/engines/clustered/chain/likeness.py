@@ -7,6 +7,7 @@ and then has a barely seen tag wherever its one or two sightings say.
 import numpy as np
 
 from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.gaussian import regular
 from driftmap.geometry.group import TINY
 from driftmap.model.arrays import Floats
 
@@ -27,7 +28,7 @@ def serves(
     # A move across the ray keeps the range, but turns the ellipse, and costs d² / 2 ranges along it.
     moves = believed.points - linearised.points if moves is None else moves
     stated, moves_m = information(linearised), np.linalg.norm(moves, axis=1)
-    whiten = np.linalg.inv(np.linalg.cholesky(information(believed) + TINY * np.eye(stated.shape[-1])))
+    whiten = regular.inverse(regular.cholesky(information(believed) + TINY * np.eye(stated.shape[-1])))
     gains = np.sqrt(np.linalg.eigvalsh(whiten @ stated @ whiten.mT)[:, -1])
     least, most = np.sqrt(np.maximum(np.linalg.eigvalsh(stated)[:, [0, -1]], TINY)).T
     gains = np.maximum(gains, 1 + (most / least - least / most) / 2 * moves_m / arms_m)

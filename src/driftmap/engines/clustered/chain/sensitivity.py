@@ -13,6 +13,7 @@ from driftmap.engines.clustered.chain import kernels
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Elimination, Fit, Given
 from driftmap.engines.clustered.chain.window import Window
+from driftmap.gaussian import regular
 from driftmap.gaussian.calibration import GYRO, LAG, TILT, WHEELS, Calibration, likely_errors
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.message import Gaussian
@@ -33,7 +34,7 @@ class Giving(NamedTuple):
 
     def of(self, slopes: Floats) -> tuple[Floats, Floats]:
         """The best slopes · δ, as a matrix on t, and its covariance."""
-        whitened = np.linalg.solve(self.root.T, slopes.T).T
+        whitened = regular.solve(self.root.T, slopes.T).T
         return -whitened @ self.targets, whitened @ whitened.T
 
 
@@ -92,7 +93,7 @@ class Sensitivity:
     def giving(self, elimination: Elimination) -> Giving:
         (on_poses, _, _, plain), given = self._loads, elimination.given()
         (_, dof, count), triangle = on_poses.shape, elimination.triangle
-        taken = np.linalg.solve(triangle[dof:-1, dof:-1].T, self.passed_on(given)[dof:])
+        taken = regular.solve(triangle[dof:-1, dof:-1].T, self.passed_on(given)[dof:])
         moves = np.stack([*(self.shifts(given, unit) for unit in np.eye(count)), -given.gains[..., -1]])
         moments = plain.copy()
         moments[:, :-1] -= moves.reshape(count + 1, -1) @ on_poses.reshape(-1, count)
@@ -106,7 +107,7 @@ class Sensitivity:
         steps, seen = chain.steps, chain.sightings
         steps = replace(steps, values=chain.group.retract(steps.values, -self._step_errors @ errors))
         if errors[LAG]:
-            seen = replace(seen, values=seen.values - np.linalg.solve(seen.roots, late[..., None])[..., 0])
+            seen = replace(seen, values=seen.values - regular.solve(seen.roots, late[..., None])[..., 0])
         return replace(chain, steps=steps, sightings=seen)
 
 

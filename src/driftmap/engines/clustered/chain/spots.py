@@ -7,7 +7,7 @@ somewhere on a ray or an arc, so it takes a track of them to place it, and a fit
 import numpy as np
 
 from driftmap.engines.clustered.chain.chain import Chain
-from driftmap.gaussian import motion
+from driftmap.gaussian import motion, regular
 from driftmap.model.arrays import Bools, Floats
 
 _MOST_SHARP_RANGE = 1 / 30  # A sharp range's sigma, over the range.
@@ -35,6 +35,15 @@ def is_undirected(chain: Chain) -> Bools:
     return chain.sightings.polar & (chain.sightings.sigmas[:, 1:] > _MOST_ANGLE).any(axis=1)
 
 
+def is_on_axis(chain: Chain) -> Bools:
+    """The sightings of a point at the sensor, or right above or below it, where no bearing moves it.
+
+    Their noise can't be restated as that of a position: its root would have no inverse.
+    """
+    seen = chain.sightings
+    return seen.polar & (np.linalg.norm(chain.group.cartesian(seen.values)[:, :2], axis=1) < _NO_RANGE_M)
+
+
 def is_no_echo(chain: Chain) -> Bools:
     """The ranges of about zero that noise can't explain, such as a sensor gives when it has none."""
     seen = chain.sightings
@@ -56,7 +65,7 @@ def is_no_echo(chain: Chain) -> Bools:
             beside = echoes.take(echoes.searchsorted(empty) - np.arange(2)[:, None], mode="clip")
             least = ranges[beside] - np.linalg.norm(places[beside] - places[empty], axis=2)
             expected = np.minimum(typical, least.min(axis=0))
-            sigmas = np.linalg.norm(np.linalg.inv(seen.roots[empty])[:, 0], axis=1)
+            sigmas = np.linalg.norm(regular.inverse(seen.roots[empty])[:, 0], axis=1)
             out[empty] = expected - ranges[empty] > _NO_ECHO_SIGMAS * sigmas
     return out
 

@@ -12,6 +12,7 @@ from driftmap.engines.clustered.closures.ends import Rows, matrices_of, row_type
 from driftmap.engines.clustered.closures.roots import root_of_sum
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Ask
+from driftmap.gaussian import regular
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure
@@ -34,7 +35,7 @@ def own_ends(group: Group, closures: Sequence[Closure], values: Floats) -> Rows:
     logs, floored = group.log(values), root_of_sum(roots.mT, np.eye(group.dof) / _LARGEST_SIGMA)
     rows["owned"], rows["mark"] = True, _marks(group, closures, values, logs)
     rows["vectors"][:, Vector.MEASURED] = logs
-    rows["matrices"][:, Matrix.NOISE] = root_of_sum(np.linalg.inv(floored.mT))
+    rows["matrices"][:, Matrix.NOISE] = root_of_sum(regular.inverse(floored.mT))
     return rows
 
 

@@ -17,6 +17,7 @@ from sortedcontainers import SortedSet
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.promotion import MOST_SHARE
+from driftmap.gaussian import regular
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.system.shelf import Shelf
 
@@ -67,7 +68,7 @@ class Site:
         ours, theirs = (
             group.adjoint(group.between(named, free.means[at])) @ free.gains[at] for at in (places, nearest)
         )
-        bends = np.linalg.solve(noises, theirs - ours) @ self.sigmas
+        bends = regular.solve(noises, theirs - ours) @ self.sigmas
         return along_own_bends(bends, bends) > _HOPELESS
 
 

@@ -22,6 +22,7 @@ from driftmap.engines.clustered.closures.forces import forces_on, standing
 from driftmap.engines.clustered.closures.messages import MOST_RESHAPING_M
 from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.contract import Believed
+from driftmap.gaussian import regular
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Joint, UnanswerableError
 
@@ -83,7 +84,7 @@ class Drags:
         def moved(loaded: Bools) -> tuple[Floats, Floats]:
             """The ends' moves by those forces, and by what they leave of the pins' moves."""
             pushed = free.response(rows["pose"][loaded], forces[loaded])
-            held = np.linalg.solve(across[places].reshape(moves.size, -1), (moves - pushed[places]).ravel())
+            held = regular.solve(across[places].reshape(moves.size, -1), (moves - pushed[places]).ravel())
             return turns @ pushed[ends, :, None], turns @ (across @ held)[ends, :, None]
 
         # The solve below also takes up where the window and the ends' chain differ, as at the window's edges.
@@ -111,7 +112,7 @@ def _drags(rows: Rows, pulls: Bools, bears: Bools, at: Ints, places: Floats) -> 
     is_raw = (pulls & ~bears)[at]
     forces, roots = cavities(matrices, vectors, pulls)[2], matrices[at[is_raw], Matrix.HEARD]
     gaps = vectors[at, Vector.GAP] + vectors[at, Vector.HEARD] - places
-    forces[at[is_raw]] = np.linalg.solve(roots @ roots.mT, gaps[is_raw])
+    forces[at[is_raw]] = regular.solve(roots @ roots.mT, gaps[is_raw])
     # A very loose message from very far off is a plain force.
     matrices[:, Matrix.HEARD], vectors[:] = _LOOSE * np.eye(matrices.shape[-1]), 0
     vectors[:, Vector.GAP] = _LOOSE**2 * forces

@@ -16,6 +16,7 @@ from driftmap.engines.clustered.closures.ends import (
     turns_of,
 )
 from driftmap.engines.clustered.contract import Believed, Standing
+from driftmap.gaussian import regular
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Evidence
@@ -73,7 +74,7 @@ def unsure_shifts(robot: int, rows: Rows, believed: Standing, can_reach: Callabl
     is_unsure[is_unsure] = ~standing(robot, rows[is_unsure], believed)[1]
     if is_unsure.any():
         moves = np.subtract(*(cavities(*numbers_of(rows), pulls)[0] for pulls in (heard, heard & ~is_unsure)))
-        whitened = np.linalg.solve(matrices_of(rows[heard], Matrix.HEARD), moves[heard])
+        whitened = regular.solve(matrices_of(rows[heard], Matrix.HEARD), moves[heard])
         shifts[heard] = np.linalg.norm(whitened, axis=(1, 2))
     return shifts
 
@@ -88,7 +89,7 @@ def are_felt(robot: int, rows: Rows, found: Cavities, believed: Standing) -> Boo
     is_raw = pulls & ~bears
     if not (is_raw & found.stale).any():
         return found.stale
-    held = np.linalg.solve(
+    held = regular.solve(
         matrices_of(rows, Matrix.HEARD)[is_weak := rows["heard"] & ~is_raw], found.roots[is_weak]
     )
     own = np.zeros(len(rows))
@@ -197,7 +198,7 @@ class EndForces:
         poses, which = np.unique(rows["pose"][at], return_inverse=True)
         totals, stiffness = np.zeros((len(poses), group.dof)), np.zeros((len(poses), *turns.shape[1:]))
         np.add.at(totals, which, forces_on(group, rows, pulls)[at])
-        roots = np.linalg.solve(matrices_of(rows[at], Matrix.HEARD), turns)
+        roots = regular.solve(matrices_of(rows[at], Matrix.HEARD), turns)
         np.add.at(stiffness, which, roots.mT @ roots)
         bearing = np.column_stack([np.where(rows["owned"], self._robot, rows["peer"]), rows["seq"]])[bears]
         self._solved.rely_on(bearing[:, 0], self._believed)

@@ -30,6 +30,7 @@ from driftmap.engines.clustered.path.jitter import VARIANCES, gains_by_priors, j
 from driftmap.engines.clustered.path.screening import screening
 from driftmap.engines.clustered.path.store import Block, Store
 from driftmap.engines.clustered.path.tilts import up_by_prior
+from driftmap.gaussian import regular
 from driftmap.gaussian.calibration import LAG, Calibration, likely_errors
 from driftmap.gaussian.gate import gate
 from driftmap.geometry.group import TINY, times
@@ -181,7 +182,7 @@ def _by_tilts(store: Store, fit: Fit, without: Floats, scale: float) -> Floats:
         across = level_axes(fit.rotations[0] @ prior[0])[:, :2].T
         misses, spread = giving.of(np.pad(across, ((0, 0), (fit.points.size, 0))))
         misses[:, -1] += across @ fit.up
-        both = moments + misses.T @ np.linalg.solve(spread + prior[1] * np.eye(2), misses)
+        both = moments + misses.T @ regular.solve(spread + prior[1] * np.eye(2), misses)
         if likeliest(chain.group, both)[1] - misfit < scale * gate(2):  # Or else the prior is false.
             moments = both
     return (moments - without) / scale
@@ -195,7 +196,7 @@ def _gaps(fit: Fit, giving: Giving, scale: float) -> list[Gap]:
     one, other = np.triu_indices(count, 1)
     lengths = np.linalg.norm(gaps := fit.points[one] - fit.points[other], axis=1)
     moves, spread = giving.of(np.eye(fit.points.size))
-    of_errors = np.linalg.inv(giving.moments[:-1, :-1] + scale * np.diag(likely**-2))
+    of_errors = regular.inverse(giving.moments[:-1, :-1] + scale * np.diag(likely**-2))
     shifts = (moves @ np.append(-of_errors @ giving.moments[:-1, -1], 1)).reshape(count, dim)
     blocks = (spread + moves[:, :-1] @ of_errors @ moves[:, :-1].T).reshape(count, dim, count, dim)
     of_gaps = blocks[one, :, one] + blocks[other, :, other] - 2 * blocks[one, :, other]

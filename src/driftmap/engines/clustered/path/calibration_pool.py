@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.path.jitter import VARIANCES, as_noise
+from driftmap.gaussian import regular
 from driftmap.gaussian.calibration import (
     GYRO,
     LAG,
@@ -59,11 +60,11 @@ class Pool:
         sigmas = has * likely
         information = np.eye(len(likely)) + moments[:-1, :-1] * sigmas[:, None] * sigmas[:, :, None]
         scores = -moments[:-1, -1] * sigmas
-        means = np.linalg.solve(information, scores[..., None])[..., 0]
+        means = regular.solve(information, scores[..., None])[..., 0]
         odds = ((means * scores).sum(axis=1) - np.linalg.slogdet(information)[1]) / 2 + prior
         is_sure = bool(np.logaddexp.reduce(odds[1:]) > odds[0])
         errors = means[np.where(has[:, WHEELS] * has[:, YAW], odds, -np.inf).argmax()]
-        yaw_sigma = abs(np.linalg.inv(information[-1])[YAW, YAW]) ** 0.5
+        yaw_sigma = abs(regular.inverse(information[-1])[YAW, YAW]) ** 0.5
         return Calibration(errors * likely, float(yaw_sigma), self._variance, is_sure)
 
     def bounds(self, errors: Floats) -> Floats:
@@ -124,7 +125,7 @@ class Pool:
     def _alone(self) -> tuple[Floats, Floats]:
         """Each error and its sigma by the fits alone, while the others may be as large as is likely."""
         likely = spreads_for(self.group, self._moments)
-        left = np.linalg.inv(
+        left = regular.inverse(
             np.eye(len(likely)) + self._moments[:-1, :-1] * np.outer(likely, likely)
         ).diagonal()
         shown = np.where(is_known := left < 0.5, 1 - left, np.inf)
@@ -136,7 +137,7 @@ def likeliest(group: Group, moments: Floats) -> tuple[Floats, float, float]:
     """The likeliest errors, the χ² that they leave, and what their freedom costs."""
     likely = spreads_for(group, moments)
     information = np.eye(len(likely)) + moments[:-1, :-1] * np.outer(likely, likely)
-    errors = -likely * np.linalg.solve(information, likely * moments[:-1, -1])
+    errors = -likely * regular.solve(information, likely * moments[:-1, -1])
     return errors, moments[-1, -1] + errors @ moments[:-1, -1], np.linalg.slogdet(information)[1]
 
 

@@ -9,7 +9,7 @@ from itertools import pairwise
 import numpy as np
 
 from driftmap.engines.clustered.chain.chain import Chain, noise_roots
-from driftmap.gaussian import motion
+from driftmap.gaussian import motion, regular
 from driftmap.gaussian.gate import gate
 from driftmap.geometry.group import TINY, times
 from driftmap.model.arrays import Floats
@@ -58,9 +58,9 @@ def gains_by_priors(chain: Chain, priors: Sequence[PosePrior]) -> Floats:
         steps, pair = chain.part(first, last).steps, [by_place[first], by_place[last]]
         poses, stated = motion.reckon(steps.values), group.normalised(np.array([m.value for m in pair]))
         carried = group.adjoint(group.between(poses[-1], poses))
-        ends = carried[[0, -1]] @ np.linalg.inv(noise_roots(pair, group.dof))
+        ends = carried[[0, -1]] @ regular.inverse(noise_roots(pair, group.dof))
         of_ends, of_steps = (
-            np.square(x).sum(axis=(0, 2)) for x in (ends, carried[1:] @ np.linalg.inv(steps.roots))
+            np.square(x).sum(axis=(0, 2)) for x in (ends, carried[1:] @ regular.inverse(steps.roots))
         )
         variances = of_ends + np.outer(VARIANCES, of_steps)
         miss = group.difference(poses[-1], group.between(stated[0], stated[1]))

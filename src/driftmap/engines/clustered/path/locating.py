@@ -14,6 +14,7 @@ from driftmap.engines.clustered.path.view import PathView
 from driftmap.engines.clustered.wire import whereabouts as wire
 from driftmap.engines.clustered.wire.rounding import above_diagonal, flat_pose, pose_from_flat
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
+from driftmap.gaussian import regular
 from driftmap.model.arrays import Floats, Ints
 
 # What the gains leave out may go with the map's own error, so neither is simply added to the other. A holder
@@ -79,7 +80,7 @@ def _nudged(window: Window, pose: Floats) -> tuple[Floats, Floats]:
     dof, moves = window.group.dof, np.zeros((1, window.settled.fit.shape.size))
     if moves.size:
         own = window.settled.last.triangle[dof:-1, dof:-1]
-        root = np.linalg.inv(own) if window.first_pinned else window.settled.shape_root(window.settled.near)
+        root = regular.inverse(own) if window.first_pinned else window.settled.shape_root(window.settled.near)
         moves = np.vstack([moves, _NUDGE * root.T])
     shapes = window.settled.fit.shape + moves.reshape(len(moves), *window.settled.fit.shape.shape)
     return shapes, window.group.retract(pose, moves @ window.given.gains[-1, :, dof:-1].T)
@@ -108,7 +109,7 @@ def _with_gains(window: Window, said: Whereabouts, places: Floats, stated: Float
     """By regression, so that the tags which it has stand in for those that it lacks."""
     moves = (places[1:] - places[0]) @ said.free(window.group.dim).T / _NUDGE
     normal = moves.T @ moves + (_LEFT_OUT_M / 4) ** 2 * np.eye(moves.shape[1])
-    gains = np.linalg.solve(normal, moves.T @ (stated[1:] - stated[0]) / _NUDGE).T
+    gains = regular.solve(normal, moves.T @ (stated[1:] - stated[0]) / _NUDGE).T
     return said._replace(
         gains=tuple(np.rint(gains * 2**said.finer / wire.GAIN_STEP).astype(int).ravel().tolist())
     )
@@ -122,10 +123,10 @@ def _with_noise(
     errors = np.vstack([left_out * (1 + 1 / SHARE) ** 0.5, np.eye(group.dof) * wire.STEP_M / 2])
     here, there = (pose_from_flat(group, flat / levers) for flat in (stated, stated + _NUDGE * errors))
     errors = group.difference(here, there) / _NUDGE
-    root = np.linalg.cholesky(spread + errors.T @ errors) * levers[:, None]
+    root = regular.cholesky(spread + errors.T @ errors) * levers[:, None]
     skews = np.rint((root / root.diagonal()).T[above_diagonal(group.dof)] / wire.SKEW_STEP)
     said = said._replace(skews=tuple(skews.astype(int).tolist()))
-    columns = np.linalg.solve(wire.root_of((0,) * group.dof, said.skews), root)
+    columns = regular.solve(wire.root_of((0,) * group.dof, said.skews), root)
     sizes = np.linalg.norm(columns, axis=1)
     sizes *= np.linalg.norm(columns / sizes[:, None], 2)
     return said._replace(sizes=tuple(np.ceil(wire.SIZES_PER_OCTAVE * np.log2(sizes)).astype(int).tolist()))

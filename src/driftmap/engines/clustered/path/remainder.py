@@ -20,6 +20,7 @@ from driftmap.engines.clustered.path.expansion import expanded_at
 from driftmap.engines.clustered.path.issued import RawPiece
 from driftmap.engines.clustered.wire import pieces, rounding
 from driftmap.engines.clustered.wire.pieces import Expansion, Piece
+from driftmap.gaussian import regular
 from driftmap.gaussian.factor import Factor
 from driftmap.gaussian.message import with_up
 from driftmap.gaussian.symmetric import unpacked
@@ -161,12 +162,12 @@ def _difference(layout: _Layout, start: Factor, turns: Floats, anchor: int) -> E
     information = rest.along(_following(rest.information, dof)).information
     cubic = rest.along(_following(rest.bend, dof, _CUBIC_ROUNDING)).cubic
     rest = rest.along(_following(rest.bend, dof))._replace(cubic=cubic)
-    base = np.linalg.cholesky(weights)
-    shares, turn = np.linalg.eigh(np.linalg.solve(base, np.linalg.solve(base, information).T))
-    back = np.linalg.inv(axes[group.dof :, dof:])
+    base = regular.cholesky(weights)
+    shares, turn = np.linalg.eigh(regular.solve(base, regular.solve(base, information).T))
+    back = regular.inverse(axes[group.dof :, dof:])
     rows = (base @ turn * np.maximum(shares, _FLOOR) ** 0.5).T @ back
     root = rounding.write_root(np.linalg.qr(rows)[1], pieces.ROOT_BITS)
-    rest, (last, points) = rest.along(back @ np.linalg.inv(rounding.read_root(*root))), layout.shape
+    rest, (last, points) = rest.along(back @ regular.inverse(rounding.read_root(*root))), layout.shape
     shape, tags = (
         rounding.counted(np.append(rounding.flat_pose(group, last), points), _GRID),
         np.array(whole.landmarks, dtype=np.int64),
@@ -191,7 +192,7 @@ def _unfaded(layout: _Layout, start: Factor) -> tuple[Factor, Floats]:
     """
     root, dof = layout.whole.root, layout.group.dof
     small = np.eye(dof + len(root), dof) / np.linalg.norm(root)
-    axes = small @ np.linalg.inv(np.linalg.qr(root @ layout.derivative(layout.whole, small, 1).T)[1])
+    axes = small @ regular.inverse(np.linalg.qr(root @ layout.derivative(layout.whole, small, 1).T)[1])
     rows, holds, moves = np.linalg.svd(start.root[:dof] @ layout.derivative(start, axes, 1).T)
     kept = block_diag(rows.T[is_felt := holds > _LEAST_HOLD], np.eye(len(start.root) - dof))
     return replace(start, root=kept @ start.root, target=kept @ start.target), axes[:dof] @ moves[is_felt].T

@@ -11,6 +11,7 @@ from scipy.linalg import block_diag
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Forces
+from driftmap.gaussian import regular
 from driftmap.model.arrays import Floats, Ints
 
 
@@ -31,7 +32,7 @@ def forces_after(forces: Forces, after: Window, before: Sequence[Window]) -> tup
     springs = block_diag(*stiffness)
     # Both paths give way, and the other is taken to be like this one.
     yielding = np.eye(moves.size) + 2 * springs @ spread.reshape(springs.shape)
-    changes = -np.linalg.solve(yielding, springs @ moves.ravel()).reshape(-1, dof)
+    changes = -regular.solve(yielding, springs @ moves.ravel()).reshape(-1, dof)
     return np.append(poses, held), np.concatenate([etas, changes])
 
 

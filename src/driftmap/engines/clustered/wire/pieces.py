@@ -13,6 +13,7 @@ import numpy as np
 from driftmap.engines.clustered.contract import Cover, Draft, Statement, Subject
 from driftmap.engines.clustered.wire import bits, calibrations, rounding, singles
 from driftmap.engines.clustered.wire.singles import Single
+from driftmap.gaussian import regular
 from driftmap.gaussian.calibration import Calibration
 from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.gaussian.symmetric import packed, unpacked
@@ -171,7 +172,7 @@ def _claim(
         curve=bent if len(root) else None,
         cubic=packed(np.tensordot(root.T, twisted, 1)) if len(root) else None,
         up=points[-1] if has_up else None,
-        offsets=None if slopes is None else np.linalg.solve(root, slopes),
+        offsets=None if slopes is None else regular.solve(root, slopes),
         shakes=shakes,
     )
     name = owner, int(Subject.PIECE), first, last

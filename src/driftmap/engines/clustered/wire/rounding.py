@@ -5,6 +5,7 @@ from functools import cache
 
 import numpy as np
 
+from driftmap.gaussian import regular
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
@@ -55,7 +56,7 @@ def write_root(root: Floats, bits: int) -> tuple[Ints, Ints, Ints]:
 
     Returns each column's exponent, and the diagonal and the rest in steps of those.
     """
-    sigmas = np.linalg.norm(np.linalg.inv(root), axis=1)
+    sigmas = np.linalg.norm(regular.inverse(root), axis=1)
     exponents = exponents_below(
         np.maximum(2.0**-bits / sigmas, np.abs(root).max(axis=0, initial=0.0) * 2.0**-60)
     )

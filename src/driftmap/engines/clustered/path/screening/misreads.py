@@ -24,6 +24,7 @@ from driftmap.engines.clustered.path.screening.screening import (
     glimpses,
     is_quiet,
 )
+from driftmap.gaussian import regular
 from driftmap.gaussian.factor import MINE, Claim
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.kernel import kernel
@@ -95,7 +96,7 @@ def _is_elsewhere(chain: Chain, points: Floats, row: int, known: Known) -> bool:
     rows = np.flatnonzero(~glimpses(chain))
     rows = rows[np.abs(rows - row).argsort(kind="stable")]
     rows = rows[np.unique(ids[rows], return_index=True)[1]]
-    sigmas = np.linalg.norm(np.linalg.inv(chain.sightings.roots[row]), axis=1)
+    sigmas = np.linalg.norm(regular.inverse(chain.sightings.roots[row]), axis=1)
     sigmas[1:] *= chain.sightings.values[row, 0] if chain.sightings.polar[row] else 1.0
     return known.rules_out(int(ids[row]), ids[rows], points[rows] - points[row], hypot(*sigmas))
 

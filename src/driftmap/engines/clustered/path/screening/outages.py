@@ -17,6 +17,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.steering import steered
+from driftmap.gaussian import regular
 from driftmap.gaussian.gate import gate
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -115,7 +116,7 @@ class _Line:
         pulling, information = weights[:, None] * steps, self._seen.copy()
         information[: count + 1] -= np.diff(np.pad(pulling, ((1, 1), (0, 0))), axis=0)
         information[0, 0] += weights.max()
-        moves = np.linalg.solve(information, np.hstack([self._pulls, pulling.T]))
+        moves = regular.solve(information, np.hstack([self._pulls, pulling.T]))
         forces = weights[:, None] * np.diff(moves[: count + 1], axis=0)
         sums = np.pad((np.diag(weights) - forces[:, self._dim :]).cumsum(0).cumsum(1), (1, 0))
         spreads = np.diag(sums)[:, None] + np.diag(sums) - 2 * sums

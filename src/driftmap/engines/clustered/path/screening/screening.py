@@ -20,6 +20,7 @@ from driftmap.engines.clustered.chain.sensitivity import Sensitivity
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path.issued import NONE
 from driftmap.engines.clustered.path.screening.outages import outage, released
+from driftmap.gaussian import regular
 from driftmap.gaussian.calibration import LAG, WHEELS, likely_errors
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
@@ -136,7 +137,7 @@ def _errors(fit: Fit) -> tuple[Floats, float, bool]:
     """The likeliest errors of calibration, the χ² that they explain, and whether a likely lag is clear."""
     moments = Sensitivity(fit).giving(fit.eliminated(pinned=True)).moments
     likely, most = likely_errors(fit.chain.group), gate(1, _AMBIGUITY)
-    covariance = np.linalg.inv(moments[:-1, :-1] + np.diag(likely**-2))
+    covariance = regular.inverse(moments[:-1, :-1] + np.diag(likely**-2))
     errors = -covariance @ moments[-1, :-1]
     is_late = most * covariance[LAG, LAG] < errors[LAG] ** 2 < most * likely[LAG] ** 2
     return errors, float(-moments[-1, :-1] @ errors), bool(is_late)
@@ -401,7 +402,8 @@ def _parted(chain: Chain, row: int) -> tuple[float, int, float]:
 def _cartesian(chain: Chain) -> Chain:
     """Its sharp sightings as positions, with which a fit finds its way from far off."""
     group, seen = chain.group, chain.sightings
-    values, roots, rough = seen.values.copy(), seen.roots.copy(), spots.is_rough(chain)
+    values, roots = seen.values.copy(), seen.roots.copy()
+    rough = spots.is_rough(chain) | spots.is_on_axis(chain)
     sharp = seen.polar & ~rough
     values[sharp] = group.cartesian(values[sharp])
     roots[sharp] = np.linalg.qr(roots[sharp] @ group.polar(values[sharp])[1], mode="r")
