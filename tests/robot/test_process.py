@@ -14,6 +14,7 @@ import pytest
 
 from driftmap.client import RobotClient, RobotError
 from driftmap.exchange import SqliteArchive
+from driftmap.model.errors import ENGINE_FAILED
 from driftmap.model.messages import Record
 from driftmap.model.spans import Held
 from driftmap.radio import envelope
@@ -99,10 +100,25 @@ def test_a_long_solve_holds_up_no_acknowledgement_and_equal_queries_share_one_an
     assert robot.status_when(lambda status: status.settled).engine["solves"] <= 3
 
 
-def test_a_failing_engine_stops_the_robot_loudly(robot):
+def test_a_robot_whose_engine_fails_says_so_loudly_and_goes_on_saving(robot):
     robot.client.post([survey(0, POISON)])
-    assert robot.process.wait(30) == 1
+    status = robot.status_when(lambda status: status.state == "stalled")
+    assert status.failures >= 1 and ENGINE_FAILED in status.reason
     assert "the toy engine was poisoned" in robot.errors.read_text()
+    assert robot.client.post([survey(1, 7)]) == 1
+    robot.kill()
+    robot.start()
+    assert robot.client.post([survey(2, 8)]) == 2
+    with pytest.raises(RobotError, match=ENGINE_FAILED) as refused:
+        robot.client.map()
+    assert refused.value.status == 500
+
+
+def test_an_engine_that_has_failed_is_started_again_and_its_traceback_is_logged_once(robot):
+    robot.client.post([survey(0, POISON)])
+    robot.status_when(lambda status: status.failures >= 2)
+    assert robot.client.post([survey(1, 7)]) == 1
+    assert robot.errors.read_text().count("Traceback") == 1
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="limits the file size of a running process")

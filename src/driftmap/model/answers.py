@@ -202,6 +202,7 @@ class Status(Heading, kw_only=True):
     calibration: dict[str, SensorError] = {}
     tag_sizes: dict[int, float] = {}
     refused: list[Refused] = []
+    failures: int = 0  # The solves, queries and steps that have raised an error since its process started.
 
 
 @dataclass(frozen=True)

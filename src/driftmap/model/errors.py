@@ -2,6 +2,8 @@
 
 import re
 
+ENGINE_FAILED = "the engine has failed"  # In a robot's output, above each traceback that it has survived.
+
 
 class InputError(ValueError):
     """Bad input. The message names the cause and where it is, and is shown without a traceback."""

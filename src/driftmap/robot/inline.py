@@ -4,6 +4,7 @@ from driftmap.engines.base import Engine, EngineFactory
 from driftmap.model.answers import Snapshot, Status
 from driftmap.robot.boot import boot
 from driftmap.robot.disk import Disk
+from driftmap.robot.failures import Failures
 from driftmap.robot.queries import heading_fields, snapshot_poses
 
 
@@ -20,9 +21,10 @@ class InlineRobot:
         now_s: float = 0.0,
         shared_channel: bool = False,
         is_relay: bool = False,
+        failures: Failures | None = None,
     ) -> None:
         self.front, self.back = boot(
-            robot, life, disk, engine_factory, fleet_key, now_s, shared_channel, is_relay
+            robot, life, disk, engine_factory, fleet_key, now_s, shared_channel, is_relay, failures
         )
 
     def post(self, body: bytes, wall_s: float) -> int:

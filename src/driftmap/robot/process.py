@@ -20,7 +20,10 @@ from driftmap.robot.admission import MAX_ID
 from driftmap.robot.api.calls import Calls
 from driftmap.robot.api.guard import Guard
 from driftmap.robot.api.server import Gate
+from driftmap.robot.back import Back
 from driftmap.robot.boot import boot
+from driftmap.robot.errors import Refusal
+from driftmap.robot.failures import Failures
 from driftmap.robot.heap import tune_memory
 from driftmap.robot.settings import Address, Listening, Settings
 from driftmap.robot.sqlite_disk import SqliteDisk
@@ -32,6 +35,8 @@ UDP_BUFFER_BYTES = 2**20
 # In a crowd the engine gives way to acknowledgements and the exchange: a late feed looks like a pause.
 ENGINE_NICENESS = 8
 LOOK_UP_S = 10.0  # A peer that is given by name may come back at another address.
+# A robot whose engine has failed starts again from its disk after this long. The wait doubles each time.
+FIRST_REVIVAL_S, LAST_REVIVAL_S = 5.0, 600.0
 
 
 def reserve_port(host: str = "127.0.0.1") -> socket.socket:
@@ -44,8 +49,8 @@ def serve(
 ) -> None:
     """Runs a robot in this process's main thread, until SIGTERM or SIGINT.
 
-    Raises `InputError` for bad settings or a damaged log. A failure of the engine or the exchange is raised
-    too: a robot that stops can be restarted, and one that answers wrongly can't be told from a good one.
+    Raises `InputError` for bad settings or a damaged log. A failure of the exchange is raised too. One of
+    the engine's is contained: see `failures`.
     """
     if not 0 <= settings.robot <= MAX_ID:
         raise InputError(f"a robot's id is a whole number from 0, not {settings.robot}")
@@ -60,11 +65,16 @@ def serve(
         runner.run(process.run())
 
 
+class _Revival(Exception):
+    """Ends a life that has lost its engine."""
+
+
 class _Process:
     def __init__(
         self, settings: Settings, on_ready: Callable[[Listening], None] | None, clock: Clock
     ) -> None:
         self._settings, self._on_ready, self._clock = settings, on_ready, clock
+        self._failures, self._revival_s = Failures(contains=True), FIRST_REVIVAL_S
         self._gate = Gate(Guard(settings.host, settings.fleet_key), self._stop, settings.owed)
         self._stopping = asyncio.Event()
         self._failure: BaseException | None = None
@@ -126,7 +136,7 @@ class _Process:
         of_life = opened.enter_context(ExitStack())
         listening = Listening(_url(settings.host, http_port), http_port, udp.getsockname()[1])
         while True:  # An archive is only a cache, so damage to it ends a life but not the process.
-            with suppress(DamagedArchiveError):
+            with suppress(DamagedArchiveError, _Revival):
                 await self._live_once(threads, factory, udp, peers, listening, of_life)
             self._gate.calls = None
             of_life.close()
@@ -142,7 +152,7 @@ class _Process:
     ) -> NoReturn:
         robot, life, key = self._settings.robot, secrets.randbits(32), self._settings.fleet_key.encode()
         disk = await threads.usual.run(partial(SqliteDisk, Path(self._settings.folder), robot))
-        manner = self._settings.shared_channel, self._settings.is_relay
+        manner = self._settings.shared_channel, self._settings.is_relay, self._failures
         try:
             front, back = await threads.usual.run(
                 lambda: boot(robot, life, disk, factory, key, self._clock.steady_s, *manner)
@@ -161,11 +171,21 @@ class _Process:
         if on_ready := self._on_ready:
             self._on_ready = None
             on_ready(listening)
+        opened.callback(asyncio.create_task(self._revive(worker, back)).cancel)
         try:
             await worker.run(after_step=calls.radio.pump)
         except DamagedArchiveError as error:
             worker.abort(error)
             raise
+
+    async def _revive(self, worker: Worker, back: Back) -> None:
+        """The failure may not come back, as when it took a certain order of events."""
+        with suppress(Refusal):  # The life has ended for another reason.
+            while back.has_engine:
+                await worker.next_step()
+            await asyncio.sleep(self._revival_s)
+            self._revival_s = min(2 * self._revival_s, LAST_REVIVAL_S)
+            worker.abort(_Revival())
 
 
 def _bound(kind: socket.SocketKind, host: str, port: int) -> socket.socket:

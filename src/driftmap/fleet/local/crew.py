@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import os
+import re
 import shutil
 import signal
 from collections.abc import Callable, Sequence
@@ -15,7 +16,7 @@ from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RobotEntry, RobotState, RunFolder
 from driftmap.fleet.local.nursery import REFUSED_CODE, AnyNews, Exited, Nursery, Paused, Ready, Spawn, Started
 from driftmap.fleet.progress import Progress
-from driftmap.model.errors import InputError
+from driftmap.model.errors import ENGINE_FAILED, InputError
 from driftmap.model.source import Role
 from driftmap.robot.settings import Settings
 from driftmap.system.clock import Clock
@@ -84,7 +85,8 @@ class Crew:
         progress: Progress,
     ) -> None:
         self.members = {member.robot: member for member in members}
-        self.crashes: list[str] = []
+        self._crashes: list[str] = []
+        self._unread: dict[int, int] = {}  # By robot: the offset in its output of what is new.
         self.stopping = False  # Ctrl-C reaches the robots too, and their ends are then no news.
         self.on_change: Callable[[Member], None] = lambda member: None
         self._nursery, self._folder, self._clock, self._progress = nursery, folder, clock, progress
@@ -115,8 +117,9 @@ class Crew:
             await self._kill(robots)
             old_pids = {robot: self.members[robot].pid for robot in robots}
             for robot in robots:
-                self._folder.log(robot).parent.mkdir(exist_ok=True)
-                request = Spawn(self.members[robot].settings, str(self._folder.log(robot)), self._niceness)
+                (log := self._folder.log(robot)).parent.mkdir(exist_ok=True)
+                self._unread.setdefault(robot, log.stat().st_size if log.exists() else 0)
+                request = Spawn(self.members[robot].settings, str(log), self._niceness)
                 line = msgspec.json.encode(request) + b"\n"
                 await asyncio.get_running_loop().sock_sendall(self._nursery.socket, line)
             await self._until(lambda: all(self.members[r].pid != pid for r, pid in old_pids.items()))
@@ -167,6 +170,22 @@ class Crew:
                     shutil.rmtree(disk.resolve())
                 disk.resolve().mkdir(parents=True)
                 member.wiped_s, member.ending = self._clock.now_s, ""
+
+    @property
+    def crashes(self) -> list[str]:
+        """A failure of an engine is one too, though its robot survives it."""
+        for robot in self._unread:
+            if found := re.search(f"{ENGINE_FAILED}.*", self._new_lines(robot)):
+                self._crashes.append(f"robot {robot} crashed: {found[0]} (see {self._folder.log(robot)})")
+        return self._crashes
+
+    def _new_lines(self, robot: int) -> str:
+        with contextlib.suppress(OSError), self._folder.log(robot).open("rb") as log:
+            log.seek(self._unread[robot])
+            lines = log.read().rpartition(b"\n")[0]
+            self._unread[robot] += len(lines)
+            return lines.decode(errors="replace")
+        return ""
 
     def failures(self) -> list[str]:
         """Crashes, and robots that something outside ended and that were never brought back."""
@@ -221,8 +240,8 @@ class Crew:
             log = self._folder.log(member.robot)
             what = "crashed" if member.ready else "could not start"
             member.ending = f"robot {member.robot} {what} ({how}): {_last_line(log)} (see {log})"
-            if code != REFUSED_CODE and member.ending not in self.crashes:
-                self.crashes.append(member.ending)
+            if code != REFUSED_CODE and member.ending not in self._crashes:
+                self._crashes.append(member.ending)
         self._progress.say(member.ending)
 
 

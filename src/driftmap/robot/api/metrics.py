@@ -53,6 +53,7 @@ def metrics_text(
         ("driftmap_newest_peer_age_seconds", "Age of the newest peer measurement.", _one(status.peer_age_s)),
         ("driftmap_peer_age_seconds", "Age of the newest one, by peer.", _by("peer", status.peer_ages_s)),
         ("driftmap_noise_scale", "How much noisier than stated the data look.", _one(status.noise_scale)),
+        ("driftmap_failures_total", "Solves, queries and steps that failed.", _one(status.failures)),
         ("driftmap_engine", "The engine's counts.", _by("count", status.engine)),
         ("driftmap_exchange", "The exchange's counts.", _by("count", _flattened(status.links))),
         ("driftmap_link_up", "1 while a neighbour answers.", by_link("up")),
