@@ -1,0 +1,55 @@
+"""Folders that release 0.5.0 left while it *retired* raw records: summed them, and withdrew them.
+
+Each set has the owners and a parked listener. `held.json` has the evidence of each one's last answer.
+"""
+
+import json
+import random
+import tarfile
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+from driftmap.robot.disk import MemoryDisk
+from driftmap.robot.sqlite_disk import SqliteDisk
+from tests.engines.clustered.contacts import mines
+
+SHIFTS = {"path_2d": (mines.closures, 1), "path_3d": (mines.sparse, 1), "closures": (mines.closures, 2)}
+
+
+def packed_folders(name):
+    return Path(__file__).with_name(f"{name}.tar.xz")
+
+
+def logs_of(name):
+    """Of the whole shift, of which the folders have the first part."""
+    mine, seed = SHIFTS[name]
+    return mine(seed, random.Random(f"{mine.__name__} {seed}")).logs
+
+
+def unpacked(name):
+    """By robot: its disk, and the robot and seq of each measurement that its last answer used."""
+    with tempfile.TemporaryDirectory() as scratch, tarfile.open(packed_folders(name)) as packed:
+        packed.extractall(scratch, filter="data")
+        held = json.loads(Path(scratch, "held.json").read_bytes())
+        disks = {int(robot): _in_memory(Path(scratch, robot), int(robot)) for robot in held}
+    return disks, {int(robot): _measurements_in(included) for robot, included in held.items()}
+
+
+def _in_memory(folder, robot):
+    """So that a copy of the process can go on with it."""
+    disk = MemoryDisk()
+    with closing(SqliteDisk(folder, robot)) as stored:
+        lives = dict(stored.writers())
+        for entry in stored.entries(0):
+            if entry.first in lives:
+                disk.sign_as(lives[entry.first])
+            disk.append(entry)
+        disk.archive = stored.archive.copy()
+        disk.write_notes(stored.notes())
+    return disk.copy()
+
+
+def _measurements_in(included):
+    spans = ((int(owner), first, last) for owner, ranges in included.items() for first, last in ranges)
+    return {(owner, seq) for owner, first, last in spans for seq in range(first, last + 1)}
