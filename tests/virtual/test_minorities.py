@@ -11,8 +11,6 @@ OPEN = {
     110051: open_violation(*LOST, "closures on path that three lives have cut differently are lost"),
     120119: open_violation(*LEFT_OUT, "39 closures on the path of an old disk that is not fed stay out"),
     120150: open_violation(*LOST, "eight measurements of a wiped robot are lost"),
-    130239: open_violation("means", r"robot 0 is \d\.\d mm \(pose", "a pose is 1.2 mrad off in a catch-up"),
-    130263: open_violation(*LOST, "six measurements of a robot with an old disk are lost when it dies"),
     130318: open_violation(*LEFT_OUT, "a relic keeps out the finer cuts of raw path, and so six closures"),
     131098: open_violation("false_settled", r".* mm \(landmark 7\)", "a tag that has moved is 454 mm off"),
 }

@@ -58,7 +58,6 @@ class PathTerm:
     # The odometry that joins it to summed path on either side, if any: F(both, joined) − F(each).
     joint: Term | None
     is_sealed: bool = False  # An earlier life may have shared some of it, or of what it needs.
-    replaces_records: bool = False  # It is sealed only so that a belief can wait for its conditionals.
 
 
 class Subject(IntEnum):

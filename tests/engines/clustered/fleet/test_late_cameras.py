@@ -6,7 +6,6 @@ from driftmap.audit.auditor import Auditor
 from driftmap.formats import open_source
 from tests.engines.clustered.fleet.table import Table, logs_in, renumbered
 from tests.engines.clustered.fleet.test_calibration import seen_late, sigmas_off_with_a_late_camera
-from tests.open_bugs import open_bug
 
 
 def test_a_late_camera_is_covered_at_a_steady_speed():
@@ -18,10 +17,7 @@ def test_one_turn_that_shows_it_is_not_taken_for_a_false_step(seed):
     assert sigmas_off_with_a_late_camera({"duration_s": 30}, seed).max() < 4.5
 
 
-ALL_REJECTED = open_bug("no lag is covered", "its closures are all rejected")
-
-
-@pytest.mark.parametrize("seed", [1, 2, pytest.param(3, marks=ALL_REJECTED)])
+@pytest.mark.parametrize("seed", [1, 2, 3])
 def test_in_a_straight_tunnel_closures_show_it_and_no_peer_takes_the_blame(seed):
     source = open_source("straight", robots=4, seed=seed, overrides={"duration_s": 60, "mine.length_m": 200})
     logs = logs_in(source)

@@ -1,23 +1,42 @@
 """Misread ids are rejected inside terms. They must not keep the path around them raw."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.path.candidate import Screener
 from driftmap.engines.clustered.path.screening import misreads
 from driftmap.model.measurements import Sighting
 from tests.engines.clustered.drives import chain_of, drive
 from tests.engines.clustered.fleet.table import Table, demo, renumbered
 from tests.engines.clustered.fleet.test_misreads import misread
-from tests.engines.clustered.fleet.test_retiring_path import raw_pieces
+from tests.engines.clustered.fleet.test_raw_for_good import STAY_RAW, raw_pieces, stays_raw
 from tests.engines.clustered.owner import Nowhere
 
 
-def test_a_few_misreadings_in_a_row_are_not_taken_for_a_twin_tag():
+@pytest.fixture(scope="module")
+def misread_shift():
+    """And how often a screening found a twin."""
     outliers = {"outliers.misread_tags": 0.03, "outliers.nearby": 1.0, "rates.closures_per_min": 0}
     table = Table(demo(2, 1, duration_s=150, **outliers, **{"mine.length_m": 80, "mine.tunnel_m": 40}))
-    table.rest().assert_exact()
-    assert not raw_pieces(table, 0)
+    with mock.patch.object(
+        Screener, "_without_twins", autospec=True, side_effect=Screener._without_twins
+    ) as spy:
+        return table.rest(), spy.call_count
+
+
+def test_a_few_misreadings_in_a_row_are_not_taken_for_a_twin_tag(misread_shift):
+    """But for one piece, whose last 35 poses have six alike. Only later path could tell those from a twin."""
+    table, twins = misread_shift
+    table.assert_exact()
+    assert twins <= 1 and not table.engine(0).provenance().disputed
+
+
+@stays_raw
+def test_and_leave_no_path_raw(misread_shift):
+    assert not raw_pieces(misread_shift[0], 0), STAY_RAW
 
 
 def rejected(log, known):

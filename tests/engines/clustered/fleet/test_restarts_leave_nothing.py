@@ -1,5 +1,6 @@
 """What a robot holds must not follow the number of restarts in the shift."""
 
+from functools import cache
 from unittest import mock
 
 import numpy as np
@@ -12,7 +13,7 @@ from driftmap.engines.clustered.sums.held import INNER
 from driftmap.model.measurements import Closure, Sighting
 from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Table, demo, renumbered
-from tests.engines.clustered.fleet.test_retiring_path import raw_pieces
+from tests.engines.clustered.fleet.test_raw_for_good import STAY_RAW, raw_pieces, stays_raw
 
 SMALL = {"mine.length_m": 80, "mine.tunnel_m": 40, "rates.speed_m_s": 2, "rates.poses_per_s": 5}
 
@@ -98,8 +99,8 @@ def left_over(table):
     return sum(map(len, mapper._raw.terms.values())), raw_pieces(table, table.up[0]), odd
 
 
-@pytest.mark.parametrize(("has_death", "lives"), [(False, 1), (True, 1), (True, 3)])
-def test_restarts_out_of_range_leave_nothing_once_the_fleet_has_vouched_for_the_disk(has_death, lives):
+@cache
+def after_restarts_out_of_range(has_death, lives):
     table = Table(demo(2, **SMALL, duration_s=520) | {2: []})
     table.run_until(10.0)
     if has_death:
@@ -111,8 +112,23 @@ def test_restarts_out_of_range_leave_nothing_once_the_fleet_has_vouched_for_the_
         table.run_for(40.0)
     assert all(left_over(table)[:2])
     table.heal()
-    table.rest().assert_exact()
-    assert left_over(table) == (0, 0, 0)
+    return table.rest()
+
+
+@pytest.mark.parametrize(("has_death", "lives"), [(True, 3), (True, 1), (False, 1)])
+def test_restarts_out_of_range_leave_only_lone_steps_once_the_fleet_has_vouched_for_the_disk(
+    has_death, lives
+):
+    table = after_restarts_out_of_range(has_death, lives)
+    table.assert_exact()
+    terms, pieces, odd_sums = left_over(table)
+    assert (terms, odd_sums) == (0, 0) and pieces < 2 * lives
+    assert all(item.size <= 1 for item in table.engine(0)._mapper._raw.items())
+
+
+@stays_raw
+def test_and_those_steps_are_summed_too():
+    assert left_over(after_restarts_out_of_range(False, 1)) == (0, 0, 0), STAY_RAW
 
 
 @pytest.mark.parametrize("lives", [1, 2])

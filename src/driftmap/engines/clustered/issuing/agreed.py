@@ -14,14 +14,10 @@ class Agreed:
         self._robot, self._shared = robot, shared
         self._terms: list[tuple[int, Term]] = []
         self._hopeless: set[Term] = set()  # Those that wait for path which went with a peer's disk.
-        self._retiring: set[Term] = set()  # Those that are to replace records.
 
     def add(self, terms: Iterable[tuple[int, Term]]) -> None:
         """Each with the closure's own pose."""
-        for pose, term in terms:
-            self._terms.append((pose, term))
-            if self._shared.has_raw(self._robot, term.cover.ranges[0])[0]:
-                self._retiring.add(term)
+        self._terms += terms
 
     def take_ready(self, seq_of: Callable[[int], int]) -> list[tuple[int, Term]]:
         """Each once both its poses are in the evidence, with a seq of the path beside it.
@@ -31,8 +27,7 @@ class Agreed:
         ready, waiting, seqs = [], [], set()
         for pose, term in self._terms:
             seq = int(term.cover.ranges[0, 0])
-            rivals = self._shared.summed if term in self._retiring else self._shared.ranges
-            if seq in seqs or within(rivals(self._robot), np.array([seq]))[0]:
+            if seq in seqs or within(self._shared.ranges(self._robot), np.array([seq]))[0]:
                 continue
             seqs.add(seq)
             if self._lacking(term):
@@ -41,7 +36,6 @@ class Agreed:
                 own = term.needs[term.needs[:, 0] == self._robot, 1]
                 ready.append((int(own[0]) if len(own) else seq_of(pose), term))
         self._terms = waiting
-        self._retiring.intersection_update(term for _, term in waiting)
         return ready
 
     def forget(self, seq: int) -> None:

@@ -1,6 +1,6 @@
 """When a parked robot must be heard of again.
 
-An owner unseals retired path without waiting for robots that have been silent since before it was driven:
+An owner unseals a sum without waiting for robots that have been silent since before its path was driven:
 see `sums/unsealing.py`. So one that gets raw path from a courier gives that courier a word to take back.
 It can't tell a courier from a relay, since an owner seems to be in reach for a while after it has gone.
 """

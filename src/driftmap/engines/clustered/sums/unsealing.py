@@ -1,6 +1,6 @@
 """When a robot's sealed sums may join their places, so that they don't pile up through the shift.
 
-Path that was raw once is sealed for the sake of those who hold its records: a belief can do without a sealed
+A sum whose evidence was raw once is sealed for those who hold its records: a belief can do without a sealed
 sum until the conditionals have come too. So the seal can go once every robot that may hold those records has
 had the sum. One has, if it stayed in reach for a whole round after that was made. One that has been neither
 in reach nor heard of since before that path was driven can't hold them, so the dead delay nothing for long.

@@ -1,4 +1,4 @@
-"""A robot that hears only part of a retirement keeps all that it had, since the rest may never come."""
+"""Robots start with raw path and raw closures. A peer that hears part of what follows keeps all it had."""
 
 import pytest
 
@@ -20,7 +20,7 @@ LOST_START = {
 
 
 @pytest.mark.parametrize("seed", [1, 2, 5])
-def test_closures_on_retiring_path_stay_in_use_wherever_a_contact_ends(seed):
+def test_closures_on_raw_path_stay_in_use_wherever_a_contact_ends(seed):
     table = Table(demo(2, seed, **LOST_START) | {2: []})
     table.run_until(22.0)
     table.isolate(2)
@@ -31,7 +31,7 @@ def test_closures_on_retiring_path_stay_in_use_wherever_a_contact_ends(seed):
 
 
 @pytest.mark.parametrize("seed", [5, 6])
-def test_retired_closures_stay_in_use_until_their_sum_has_come(seed):
+def test_promoted_closures_stay_in_use_though_the_sums_come_last(seed):
     settings = LOST_START | {"control.priors": 1, "duration_s": 92, "mine.length_m": 90}
     table = Table(demo(2, seed, **settings) | {2: [], 3: [], 4: []})
     table.run_until(40.0)

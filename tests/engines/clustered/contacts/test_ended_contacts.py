@@ -1,0 +1,22 @@
+"""After every datagram, a robot still uses all that it used before, and its answer is right.
+
+Release 0.5.0 fails each of these. `benchmarks/ended_contacts.py` tries as many fresh seeds as it is asked to.
+"""
+
+import pytest
+
+from tests.engines.clustered.contacts.trial import Trial
+
+TRIALS = [
+    Trial("sparse", "live", 1),
+    Trial("bare", "lossy", 1),
+    Trial("priors", "courier", 1),
+    Trial("priors", "shared", 1),
+]
+
+
+@pytest.mark.parametrize("trial", TRIALS, ids=lambda trial: "-".join(map(str, trial)))
+def test_a_contact_may_end_after_any_datagram(trial):
+    verdict = trial.run()
+    assert verdict.failures == []
+    assert verdict.moments > 10 and verdict.probes > 0
