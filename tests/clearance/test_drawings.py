@@ -93,6 +93,15 @@ def test_a_drawing_that_is_not_where_the_map_is_says_why(offset, cause, dim):
         clear(route, walls_of((DRIFT, 5)), known)
 
 
+@pytest.mark.parametrize(
+    ("drawn_m", "cause"), [(0, "nor the map has heights"), (404, "4.0 m under its centre")]
+)
+def test_a_route_that_is_not_at_the_drawings_heights_says_why(drawn_m, cause):
+    walls = walls_of(([[0, 0, drawn_m], [60, 0, drawn_m]], 5))
+    with pytest.raises(InputError, match=cause):
+        clear([[10, 0, 400], [50, 0, 400]], walls, tags(ALONG_THE_DRIFT, 0.01))
+
+
 def in_degrees_from(portal_x, folder, *more):
     lines = [[portal_x, 0], [60, 0]], *more
     return Walls.read(write(folder / "mine.geojson", [(in_degrees(in_space(line)), 4) for line in lines]))

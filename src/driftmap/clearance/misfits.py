@@ -6,6 +6,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from driftmap.clearance.placing import (
+    ABOVE_M,
     NOWHERE,
     floors_at_their_heights,
     floors_in_plan,
@@ -42,6 +43,21 @@ def refuse_a_misfit(tags: Estimates, beside: Estimates, walls: Walls) -> None:
     if tags.means.shape[1] == 2 and np.isin(floors.points, floors.points[is_under_another(floors)]).all():
         raise InputError(
             "two levels overlap all along the route, and the map has no heights to say which its tags are on"
+        )
+
+
+def refuse_other_heights(points: Floats, tags: Estimates, walls: Walls) -> None:
+    """For a route with heights that is on no floor anywhere, if the drawing is the likely cause."""
+    floors = walls.floors_near(points, 0.0)
+    if len(np.unique(floors.points)) < len(points):
+        return
+    if tags.means.shape[1] == 2 and not walls.middles[:, 2].any():
+        raise InputError("neither the drawing nor the map has heights, so give the route without them")
+    under_m = floors.feet[:, 2] - points[floors.points, 2]
+    if (is_close := np.abs(under_m) < ABOVE_M).any():
+        raise InputError(
+            f"the whole route is {np.median(under_m[is_close]):.1f} m under its centre line, "
+            "which must be drawn at the height of the floor"
         )
 
 

@@ -16,14 +16,15 @@ def room_along(points: Floats, slabs: Ints, ellipses: Floats, radii_m: Floats, w
     of xᵀ E⁻¹ x ≤ 1. Where there is less room between two points than at either, the tighter one gets that.
     """
     at_m, onward_m = np.full((2, len(points)), -np.inf)
-    for here in np.split(np.arange(len(points)), np.flatnonzero(np.diff(slabs)) + 1):
+    roots = [NOWHERE if slab == NOWHERE else walls.level_of(slab).root for slab in slabs.tolist()]
+    for here in np.split(np.arange(len(points)), np.flatnonzero(np.diff(roots)) + 1):
         if (slab := int(slabs[here[0]])) == NOWHERE:
             continue
         level, ahead = walls.level_of(slab), np.minimum(here + 1, len(points) - 1)
         steps = np.r_[np.c_[here, here], np.c_[here, ahead]]
         room_m = _room_in(level.space, points[steps], ellipses[steps], radii_m[steps])
         at_m[here], onward_m[here] = room_m.reshape(2, -1)
-        changes_level = ~np.isin(slabs[ahead], level.slabs)
+        changes_level = ~np.isin(slabs[ahead], list(level.slabs))
         onward_m[here[changes_level & shapely.intersects_xy(level.space, points[ahead])]] = -np.inf
     tighter = np.arange(len(points) - 1) + (at_m[1:] < at_m[:-1])
     np.minimum.at(at_m, tighter, onward_m[:-1])
@@ -31,24 +32,32 @@ def room_along(points: Floats, slabs: Ints, ellipses: Floats, radii_m: Floats, w
 
 
 def _room_in(space: shapely.Geometry, steps: Floats, ellipses: Floats, radii_m: Floats) -> Floats:
-    """For each straight step, given by its two ends.
-
-    The gap between two convex shapes, measured along any direction, is never more than their distance.
-    So each wall gets the widest of three gaps: along the shortest line to it, and square to it either way.
-    """
+    """For each straight step, given by its two ends."""
     rings = map(shapely.get_coordinates, shapely.get_rings(shapely.get_parts(space)))
     sides = np.vstack([np.stack([ring[:-1], ring[1:]], axis=1) for ring in rings])
+    tree = shapely.STRtree(shapely.linestrings(sides))
     paths = shapely.convex_hull(shapely.linestrings(steps))  # One that goes nowhere becomes a point.
-    lines = shapely.get_coordinates(shapely.shortest_line(paths[:, None], shapely.linestrings(sides)))
-    shortest = (lines[1::2] - lines[::2]).reshape(len(steps), len(sides), 2)
-    lengths_m = np.linalg.norm(shortest, axis=2)
-    square = np.broadcast_to(to_the_left(unit(sides[:, 1] - sides[:, 0])), shortest.shape)
-    ways = np.stack([np.where(lengths_m[..., None] > SEAM_M, unit(shortest), square), square, -square])
-    # The indices are d for direction, s for step, w for wall, e for either end, and k for ellipse.
-    variances = np.einsum("dswi,sekij,dswj->dswek", ways, ellipses, ways).max(axis=4)
-    reaches_m = np.sqrt(variances.clip(0)) + radii_m[:, None]
-    origin = steps[0, 0]
-    fronts_m = (np.einsum("dswi,sei->dswe", ways, steps - origin) + reaches_m).max(axis=3)
-    gaps_m = np.einsum("dswi,wei->dswe", ways, sides - origin).min(axis=3) - fronts_m
-    depths_m = (lengths_m + reaches_m[0].max(axis=2))[np.arange(len(steps)), lengths_m.argmin(axis=1)]
-    return np.where(shapely.intersects(space, paths), gaps_m.max(axis=0).min(axis=1), -depths_m)
+    is_open = shapely.intersects(space, paths)
+    # A wall that is further than the nearest may be tighter, if the error points at it.
+    further_m = is_open * np.sqrt(np.linalg.trace(ellipses).max(axis=(1, 2)).clip(0)) + SEAM_M
+    step, side = tree.query(paths, "dwithin", shapely.distance(paths, space.boundary) + further_m)
+    lines = shapely.get_coordinates(shapely.shortest_line(paths[step], tree.geometries[side]))
+    shortest = lines[1::2] - lines[::2]
+    lengths_m = np.linalg.norm(shortest, axis=1)
+
+    def reaches_m(ways: Floats) -> Floats:
+        """Of the vehicle, from either end of its step."""
+        variances = np.einsum("ni,nekij,nj->nek", ways, ellipses[step], ways).max(axis=2)
+        return np.sqrt(variances.clip(0)) + radii_m[step]
+
+    def gaps_m(ways: Floats) -> Floats:
+        """Between two convex shapes, the gap along any direction is never more than their distance."""
+        ahead_m = np.vecdot(sides[side, None] - steps[step, :, None], ways[:, None, None]).min(axis=2)
+        return (ahead_m - reaches_m(ways)).min(axis=1)
+
+    square = to_the_left(unit(sides[side, 1] - sides[side, 0]))
+    straight = np.where(lengths_m[:, None] > SEAM_M, unit(shortest), square)
+    widest_m = np.max([gaps_m(straight), gaps_m(square), gaps_m(-square)], axis=0)
+    depths_m, room_m = lengths_m + reaches_m(straight).max(axis=1), np.full(len(steps), np.inf)
+    np.minimum.at(room_m, step, np.where(is_open[step], widest_m, -depths_m))
+    return room_m

@@ -8,8 +8,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy.spatial import KDTree
 
-from driftmap.clearance.misfits import refuse_a_misfit, refuse_a_shift
-from driftmap.clearance.placing import place_route
+from driftmap.clearance.misfits import refuse_a_misfit, refuse_a_shift, refuse_other_heights
+from driftmap.clearance.placing import NOWHERE, place_route
 from driftmap.clearance.room import room_along
 from driftmap.clearance.sight import SIGHT_M, Sight, View
 from driftmap.clearance.straying import PairCovariances, carried, swings
@@ -66,6 +66,8 @@ def clearance_of(
     if is_blind.all():
         beside = tags.where(KDTree(plan).query(tags.means[:, :2])[0] <= SIGHT_M)
         refuse_a_misfit(tags, beside, walls)
+        if points.shape[1] == 3 and (places.slabs == NOWHERE).all():
+            refuse_other_heights(points, tags, walls)
         none = np.full(len(points), -1)
         return Clearance(-np.inf, points[0], 0.0, points, none * np.inf, none, float(along_m[-1]), np.inf)
 

@@ -33,12 +33,12 @@ class Sight:
         if slab == NOWHERE or not near:
             return ()
         level = self._walls.level_of(slab)
-        if slab not in self._spaces:
-            self._spaces[slab] = level.space.buffer(_GRAZE_M, quad_segs=1)
-            shapely.prepare(self._spaces[slab])
+        if level.root not in self._spaces:
+            self._spaces[level.root] = level.space.buffer(_GRAZE_M, join_style="bevel")
+            shapely.prepare(self._spaces[level.root])
         rows = np.array([row for row in near if self._places.slabs[row] in level.slabs], np.int64)
         rays = np.stack(np.broadcast_arrays(spot[:2], self._places.feet[rows, :2]), axis=1)
-        rows = rows[shapely.covers(self._spaces[slab], shapely.linestrings(rays))]
+        rows = rows[shapely.covers(self._spaces[level.root], shapely.linestrings(rays))]
         return tuple(rows[np.linalg.norm(self._means[rows] - eye, axis=1).argsort(stable=True)].tolist())
 
     def ways_to(self, slab: int, spot: Floats) -> Iterator[tuple[View, float]]:

@@ -21,7 +21,7 @@ Shapes = NDArray[np.object_]
 SEAM_M = 1e-6  # Slabs overlap by this much, so that rounding leaves no wall between them.
 STOREY_M = 2.0  # Floors that are further apart than this, one over the other, are two levels.
 _SLAB_M = 4.0
-_ARC = np.linspace(0, 1, 9)
+_ARC = np.radians(np.arange(0, 61, 6))
 _SAME_WAY = np.cos(np.radians(10))  # Lines that leave a spot within this angle are one, drawn twice.
 
 
@@ -146,7 +146,8 @@ def _half_a_bend(ways: Floats, others: Floats) -> Floats:
     sines = np.vecdot(left, others)
     outward = np.where(sines[:, None] > 0, -left, left)[:, None]
     turns = np.arctan2(np.abs(sines), -np.vecdot(ways, others))
-    angles = np.outer(np.minimum(turns / 2, np.pi - turns), _ARC)[..., None]
+    sweeps = np.minimum(turns / 2, np.pi - turns)
+    angles = np.minimum(sweeps[:, None], _ARC)[..., None]
     return np.hstack([-outward, np.cos(angles) * outward - np.sin(angles) * ways[:, None]])
 
 

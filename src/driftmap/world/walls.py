@@ -18,10 +18,12 @@ from driftmap.world.legs import SNAP_M
 from driftmap.world.slabs import SEAM_M, STOREY_M, slabs_of
 
 _LEVEL_M = 20.0  # How far a level reaches at least. It is further than a tag can be seen.
+_CELL_M = np.array([8.0, 8.0, 1.0])  # Slabs in one such cell share a level, if they are on one.
 
 
 class Level(NamedTuple):
-    slabs: list[int]
+    root: int  # The slab that it is reached from.
+    slabs: frozenset[int]
     space: shapely.Geometry  # In plan.
 
 
@@ -44,6 +46,8 @@ class Walls:
         self._levels: dict[int, Level] = {}
         self._overlaps: dict[int, tuple[list[int], list[int]]] = {}
         self.middles, self.widest_m = self._slabs.middles, float(max(widths_m))
+        _, firsts, cells = np.unique(self.middles // _CELL_M, axis=0, return_index=True, return_inverse=True)
+        self._roots = firsts[cells]
 
     @classmethod
     def read(cls, path: str | PathLike[str], width_m: float | None = None) -> "Walls":
@@ -66,12 +70,17 @@ class Walls:
 
     def level_of(self, slab: int) -> Level:
         if slab not in self._levels:
-            slabs = self._reached_from(slab)
-            self._levels[slab] = Level(slabs, shapely.union_all(self._slabs.outlines[slabs]).simplify(SEAM_M))
+            if (root := int(self._roots[slab])) != slab and slab in self.level_of(root).slabs:
+                self._levels[slab] = self.level_of(root)
+            else:
+                slabs = self._reached_from(slab)
+                space = shapely.union_all(self._slabs.outlines[slabs]).simplify(SEAM_M)
+                self._levels[slab] = Level(slab, frozenset(slabs), space)
         return self._levels[slab]
 
     def _reached_from(self, start: int) -> list[int]:
-        near = self._tree.query(self._slabs.outlines[start], "dwithin", max(_LEVEL_M, self.widest_m / 2))
+        reach_m = max(_LEVEL_M, self.widest_m / 2) + np.linalg.norm(_CELL_M)
+        near = self._tree.query(self._slabs.outlines[start], "dwithin", reach_m)
         reached, open_to = [start], set(near.tolist()) - {start, *self._overlapping(start)[1]}
         for slab in reached:  # It grows meanwhile.
             for other in self.next_to(slab):
