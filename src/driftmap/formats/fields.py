@@ -10,7 +10,9 @@ from driftmap.formats.text import error_at, numbered_lines
 
 _DECIMAL_COMMA = re.compile(r"[+-]?\d*,\d+([eE][+-]?\d+)?")
 _MAYBE_THOUSANDS = re.compile(r"[+-]?[1-9]\d{0,2},\d{3}")
-_COMMENT = re.compile(r"#(?![A-Z/0]+[!?]|N/A\b)|%|//")  # But not a spreadsheet's error, such as #DIV/0!.
+_WINDOWS_NAN = re.compile(r"[+-]?1[.,]#[A-Z$]+0*([eE]\+0+)?")  # Or infinity, as in -1.#IND00 and 1.#INF.
+# Neither that nor a spreadsheet's error, such as #DIV/0!, begins a comment.
+_COMMENT = re.compile(r"#(?![A-Z/0]+[!?]|N/A\b|(?<=\b1[.,]#)[A-Z$])|%|//")
 LONGEST_QUOTE = 40
 
 
@@ -63,6 +65,8 @@ class Fields:
         return int(exact)
 
     def _number(self, word: str, line: int) -> float:
+        if _WINDOWS_NAN.fullmatch(word):
+            return math.nan
         if _DECIMAL_COMMA.fullmatch(word):
             self._first_comma = self._first_comma or (line, word)
             self._comma_is_decimal |= not _MAYBE_THOUSANDS.fullmatch(word)

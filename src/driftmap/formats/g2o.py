@@ -1,6 +1,7 @@
 """g2o, iSAM and TORO text: a tag on each line, then ids, a value and a triangle of a noise matrix."""
 
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 from functools import cache
 from pathlib import Path
@@ -18,6 +19,8 @@ from driftmap.formats.text import error_at, plain_name
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.errors import InputError
+
+_ByFile = dict[int, dict[str, list[float]]]
 
 _SLIGHT_TURN_RAD = 0.15
 _NO_TAG, _MOST_TAGS = "is not a g2o, iSAM or TORO tag that can be read", 12
@@ -55,12 +58,15 @@ class _Reader:
         )
         self._first_seen: dict[str, tuple[object, str]] = {}
         self._tags: set[str] = set()
-        self._offsets: dict[int, list[float]] = {}
+        # These three are by id and file. Each of a folder's files may be a whole graph by itself.
+        self._offsets: _ByFile = defaultdict(dict)
+        self._poses: _ByFile = defaultdict(dict)
+        self._landmarks: _ByFile = defaultdict(dict)
         self._through_offset: list[tuple[Edge, int]] = []
         self._without_noise: list[Edge] = []
         self._with_sigmas: list[tuple[Edge, Floats]] = []
         self._edge2: list[Edge] = []
-        self._fixed: dict[int, tuple[str, str]] = {}
+        self._fixed: list[tuple[int, str, str]] = []  # Each vertex, with the file and place of its `FIX`.
         self._skipped_ids: set[str] = set()  # Of vertices.
         self._unknown: dict[str, str] = {}  # By tag, its first place.
 
@@ -86,10 +92,12 @@ class _Reader:
             self._same_throughout("dimension", 2, where)
             self._read_bearing_and_range(fields, line, words)
         elif tag == "FIX":
-            self._fixed |= {fields.whole(word, line): (str(fields.path), f"line {line}") for word in words}
+            self._fixed += [(fields.whole(word, line), str(fields.path), f"line {line}") for word in words]
         elif tag == "PARAMS_SE3OFFSET":
             _expect_count(where, tag, words, 8)
-            self._offsets[fields.whole(words[0], line)] = unit_pose(fields.finite(words[1:], line), where)
+            key, offset = fields.whole(words[0], line), unit_pose(fields.finite(words[1:], line), where)
+            if self._offsets[key].setdefault(str(fields.path), offset) != offset:
+                raise InputError(f"{where}: sensor offset {key} is already given, with another value")
         elif tag.replace(":", "").isidentifier():
             self._unknown.setdefault(tag, where)
         else:
@@ -123,6 +131,7 @@ class _Reader:
             if is_pose:
                 graph.unusable[key] = str(error)
             return
+        (self._poses if is_pose else self._landmarks)[key].setdefault(str(fields.path), value)
         known = (graph.poses if is_pose else graph.landmarks).setdefault(key, value)
         if known != value and is_pose and graph.declared_in[key] == str(fields.path):
             raise InputError(f"{where}: pose {key} already has a vertex, with another value")
@@ -194,13 +203,28 @@ class _Reader:
         for edge, offset in self._through_offset:
             if offset not in self._offsets:
                 raise InputError(f"{edge.where}: no PARAMS_SE3OFFSET line gives sensor offset {offset}")
-            _move_to_robot_frame(edge, np.array(self._offsets[offset]))
+            mount = _meant(self._offsets[offset], edge.file, f"{edge.where}: sensor offset {offset}")
+            _move_to_robot_frame(edge, np.array(mount))
         self._note_idle_settings(dim)
         self._tell_poses_from_landmarks()
-        skipped = {key for key in self._fixed if str(key) in self._skipped_ids}
-        skipped -= graph.poses.keys() | graph.landmarks.keys()
-        graph.edges += held_vertices(graph, {k: at for k, at in self._fixed.items() if k not in skipped}, dim)
+        graph.edges += held_vertices(graph, self._place_fixed(), dim)
         return graph
+
+    def _place_fixed(self) -> dict[int, tuple[str, str]]:
+        """Puts each fixed vertex where the file that fixes it does. Returns that `FIX`'s file and place."""
+        graph, fixed = self._graph, dict[int, tuple[str, str]]()
+        for key, file, place in self._fixed:
+            values, given = (
+                (graph.poses, self._poses) if key in graph.poses else (graph.landmarks, self._landmarks)
+            )
+            if key in values:
+                value = _meant(given[key], file, f"{file}, {place}: vertex {key}")
+                if key in fixed and value != values[key]:
+                    raise InputError(f"{file}, {place}: {fixed[key][0]} fixes {key} too, at another place")
+                values[key] = value
+            if key in values or str(key) not in self._skipped_ids:
+                fixed[key] = file, place
+        return fixed
 
     def _rotation_noise(self) -> str:
         """g2o weighs a quaternion's vector part, and GTSAM the rotation vector, which is twice as long."""
@@ -263,6 +287,14 @@ class _Reader:
             poses -= {edge.landmark for edge in self._graph.edges if edge.poses}
             for edge in surveys:
                 edge.kind = "position_prior" if edge.first in poses else "survey"
+
+
+def _meant(by_file: dict[str, list[float]], file: str, what: str) -> list[float]:
+    """A line refers to its own file's value or, if that has none, to the one on which the others agree."""
+    (first, value), *rest = by_file.items()
+    if file not in by_file and (other := next((name for name, each in rest if each != value), None)):
+        raise InputError(f"{what} differs between {first} and {other}; give it in this file too")
+    return by_file.get(file, value)
 
 
 def _in_toros_order(matrix: Floats) -> Floats:
