@@ -11,7 +11,13 @@ from typing import NamedTuple
 from driftmap.engines.registry import plain_name_of
 from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
 from driftmap.fleet.folders import changeover
-from driftmap.fleet.folders.inputs import has_fed, is_same_day, lacks_what_was_fed, save_input
+from driftmap.fleet.folders.inputs import (
+    has_fed,
+    is_same_day,
+    lacks_what_was_fed,
+    replaces_a_robot,
+    save_input,
+)
 from driftmap.fleet.folders.ledger import Entries, entries_in
 from driftmap.fleet.folders.manifest import Manifest, RefilledError, RemadeError, kept_source, shifts_before
 from driftmap.fleet.folders.shifts import FurtherShift, today
@@ -147,7 +153,8 @@ class Claim:
             return kept
         if not self._has_begun or (plan.settle_s is not None and len(plan.hosts) == 1):
             return None
-        if not has_fed(source := run.as_begun(plan).open(), folder):
+        source = run.as_begun(plan).open()
+        if not has_fed(source, folder) or replaces_a_robot(source, folder, run.added):
             raise InputError(
                 f"the robots in {folder.path} were fed other measurements than {plan.input} now holds. For a "
                 "further shift give --from; or change --out, or add --overwrite"

@@ -5,7 +5,7 @@ import itertools
 import math
 import os
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -111,6 +111,13 @@ def has_fed(source: Source, folder: RunFolder) -> bool:
             return True
 
     return all(list(in_parallel(has_fed_robot, source.robots, core_count())))
+
+
+def replaces_a_robot(source: Source, folder: RunFolder, added: Collection[int]) -> bool:
+    """Whether the input has a new robot, and lacks one that it fed, whose evidence the fleet still has."""
+    here = {int(disk.name) for disk in folder.disks() if disk.name.isdecimal()}
+    gone = here.difference(source.robots, added)
+    return not here.issuperset(source.robots) and any(marked_in(folder.disk(robot)) >= 0 for robot in gone)
 
 
 def has_nearly_fed(source: Source, folder: RunFolder) -> bool:

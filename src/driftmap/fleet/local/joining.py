@@ -2,15 +2,19 @@
 
 import asyncio
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 
 from driftmap.fleet.folder import RobotEntry
 from driftmap.fleet.folders.manifest import Manifest
-from driftmap.fleet.folders.shifts import FurtherShift
+from driftmap.fleet.folders.shifts import FurtherShift, today
 from driftmap.fleet.local.machine import Machine
 from driftmap.model.errors import InputError
+from driftmap.model.measurements import Closure, PeerSighting
 from driftmap.model.source import stations_of
 from driftmap.robot.admission import MAX_ID
+from driftmap.robot.sqlite_disk import read_log
+from driftmap.world import Shift
 
 
 class Joining:
@@ -38,7 +42,7 @@ class Joining:
                 raise InputError(f"the fleet has no robot {other}")
             if near and machine.airwaves.all_linked:
                 raise InputError("every pair of this fleet is linked, so leave out --near")
-            robot = self._unused(robot)
+            robot = await asyncio.to_thread(self._unused, robot)
             near = [*members] if machine.airwaves.all_linked else [*(near or stations[:1] or members)]
             self._manifest.note_added(robot, near)
             await machine.enrol(robot, near)
@@ -54,6 +58,7 @@ class Joining:
             return number <= MAX_ID and number not in used
 
         if robot is None:
+            used.update(self._named())  # Or their closures would place the newcomer.
             last = max((x for x in members if x not in stations_of(source)), default=-1)
             return next(filter(is_free, itertools.chain(range(last + 1, MAX_ID), itertools.count())))
         if robot in members:
@@ -61,3 +66,16 @@ class Joining:
         if not is_free(robot):
             raise InputError(f"robot {robot} has worked an earlier shift; give the vehicle a new id")
         return robot
+
+    def _named(self) -> Iterator[int]:
+        """The robots that any measurement names. A generated day names only its own, and is not read."""
+        source, folder = self._job.source, self._job.folder
+        yield from source.earlier.named if isinstance(source, FurtherShift) else ()
+        day = today(source)
+        generated = day.robots if isinstance(day, Shift) else ()
+        for robot in self._machine.crew.members.keys() - generated:
+            to_come = day.measurements(robot) if robot in day.robots else ()
+            with suppress(InputError, OSError):  # It is for the robot to say what is wrong with its disk.
+                for item in itertools.chain(to_come, read_log(folder.disk(robot))):
+                    if isinstance(item, Closure | PeerSighting):
+                        yield item.peer

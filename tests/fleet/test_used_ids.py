@@ -1,0 +1,27 @@
+"""Neither `add` nor a resumption gives a robot an id, or measurements, that are another's."""
+
+import pytest
+
+from driftmap import Fleet
+from driftmap.model.errors import InputError
+from tests.fleet.days import begin, drive, record, work
+
+
+def closure(peer, **more):
+    ends = {"pose": 0, "peer": peer, "peer_pose": 0}
+    return {"t": 1.0, "kind": "closure", **ends, "value": [1, 0, 0], "sigma": [0.1] * 3, **more}
+
+
+def test_a_newcomer_gets_no_id_that_a_closure_names(tmp_path):
+    with Fleet(record(tmp_path / "day", {0: [*drive(0, 5), closure(1, t=500.0)]})) as fleet:
+        assert fleet.add() == 2
+        fleet.robot(2).post([closure(3, seq=0)])
+        assert (fleet.add(), fleet.add(1)) == (4, 1)
+
+
+def test_a_fleet_does_not_resume_on_a_log_that_has_been_given_another_id(tmp_path):
+    day = record(tmp_path / "day", {0: drive(0), 1: drive(1)})
+    work(tmp_path / "out", day, finished=False, settle_s=None)
+    (day / "robots/1.jsonl").rename(day / "robots/7.jsonl")
+    with pytest.raises(InputError, match="were fed other measurements"):
+        begin(tmp_path / "out", day, settle_s=None)
