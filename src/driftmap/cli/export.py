@@ -28,6 +28,9 @@ def export(
             help="The GeoJSON's coordinate system, such as EPSG:32634. [default: the input's]",
         ),
     ] = None,
+    engine: Annotated[
+        str, typer.Option(metavar="NAME", help="For one robot's folder: the engine that it was started with.")
+    ] = "clustered",
     key_file: options.KeyFile = None,
 ) -> None:
     """Save a fleet's map and paths for other tools.
@@ -48,7 +51,8 @@ def export(
     folder = target if is_url(target) else Path(target)
     out = out or Path("" if is_url(target) else target, "export")
     require_unused(out)
-    landmarks, trajectories, source, notes = results_in(folder, robot, options.fleet_key_from(key_file))
+    fleet_key = options.fleet_key_from(key_file)
+    landmarks, trajectories, source, notes = results_in(folder, robot, fleet_key, engine)
     done, *more = write_exports(landmarks, trajectories, out, source, crs, day_of(source))
     typer.echo(done)
     for note in notes + more:

@@ -1,13 +1,12 @@
 """A fleet's map and paths, from what each robot left: its saved answer, its running process or its disk."""
 
 import itertools
-import secrets
-import tempfile
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -16,27 +15,28 @@ import msgspec
 import numpy as np
 
 from driftmap.client import RobotClient, RobotError
-from driftmap.engines.registry import DEFAULT_ENGINE, engine_named
+from driftmap.engines.registry import DEFAULT_ENGINE
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.folder import FleetFile, RunFolder, copy_disk, fleet_id_at
+from driftmap.fleet.folder import FleetFile, RunFolder, fleet_id_at
 from driftmap.fleet.folders.manifest import Manifest, RemadeError, kept_source
-from driftmap.fleet.folders.shifts import FurtherShift
+from driftmap.fleet.folders.shifts import FurtherShift, today
+from driftmap.fleet.offline import copy_of, started
 from driftmap.formats.export import Trajectory
 from driftmap.formats.text import decoded_json
+from driftmap.formats.timeline import CLOCK_JUMP_S
 from driftmap.geometry import GROUPS
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Odometry, Survey
+from driftmap.model.ranges import without
 from driftmap.model.source import Source
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.errors import DamagedLogError
-from driftmap.robot.inline import InlineRobot
-from driftmap.robot.sqlite_disk import LOG_FILE, SqliteDisk, owner_of, read_log
+from driftmap.robot.sqlite_disk import LOG_FILE, owner_of, read_log
 from driftmap.system.cores import core_count, in_parallel
 
 PATIENCE_S = 5.0
-SETTLE_S = 30.0  # Of virtual time, for a robot that is started from its disk.
 MAX_WORKERS = 8  # Each may hold a whole robot in memory.
 
 
@@ -66,18 +66,28 @@ class _Belief:
     def measurements(self) -> int:
         return sum(int((ranges[:, 1] - ranges[:, 0] + 1).sum()) for ranges in self.evidence.included.values())
 
+    def is_outdated_by(self, other: "_Belief") -> bool:
+        """Whether that one rests on all of its evidence, and on more."""
+        theirs = other.evidence.included
+        return self.measurements < other.measurements and all(
+            owner in theirs and not len(without(ranges, theirs[owner]))
+            for owner, ranges in self.evidence.included.items()
+        )
 
-def results_in(path: Path | str, robot: int | None, fleet_key: str) -> Results:
+
+def results_in(path: Path | str, robot: int | None, fleet_key: str, engine: str = DEFAULT_ENGINE) -> Results:
     """Every robot's own poses; and that robot's landmarks, or else the fleet's. `path` is only read.
 
-    It may also be one robot's folder, or as a string its URL.
+    It may also be the folder of one robot with that engine, or as a string its URL.
     """
     is_lone = isinstance(path, str) or (path / LOG_FILE).exists()
-    reader = _LoneReader(path, fleet_key) if is_lone else _FleetReader(RunFolder(Path(path)), fleet_key)
+    reader = (
+        _LoneReader(path, fleet_key, engine) if is_lone else _FleetReader(RunFolder(Path(path)), fleet_key)
+    )
     robots, notes = reader.robots(), reader.notes
     if robot not in (None, *robots):
         raise InputError(f"robot {robot} has no answer: the fleet has no such robot")
-    outcomes = list(in_parallel(reader.attempt, robots, min(core_count(), MAX_WORKERS)))
+    outcomes = reader.attempts(robots)
     beliefs = {belief.robot: belief for belief in outcomes if isinstance(belief, _Belief)}
     missing = {owner: cause for owner, cause in zip(robots, outcomes, strict=True) if isinstance(cause, str)}
     if robot in missing or not beliefs:
@@ -98,8 +108,15 @@ def results_in(path: Path | str, robot: int | None, fleet_key: str) -> Results:
     if unlike := [each.robot for each in ranked if each.dimension not in (None, dimension)]:
         notes.append(f"{_named(sorted(unlike))}: left out, as the map is in {dimension}D; see --robot")
     ranked = [each for each in ranked if each.robot not in unlike]
+    best = ranked[0]
+    behind = [x.robot for x in ranked if x.from_disk and len(x.trajectory.times_s) and x.is_outdated_by(best)]
+    # What the fleet has learnt since may have moved the map, and their paths must move with it.
+    taught = {x.robot: x for x in reader.attempts(behind, best.robot) if isinstance(x, _Belief)}
+    if taught:
+        notes.append(f"{_named(sorted(taught))}: behind robot {best.robot}, so placed with its evidence")
     landmarks, told = _landmarks_of(ranked, robot is not None, len(robots))
-    trajectories = {belief.robot: belief.trajectory for belief in sorted(ranked, key=lambda each: each.robot)}
+    ranked.sort(key=lambda each: each.robot)
+    trajectories = {each.robot: taught.get(each.robot, each).trajectory for each in ranked}
     return Results(landmarks, trajectories, reader.source, notes + told)
 
 
@@ -113,8 +130,10 @@ def _landmarks_of(ranked: list[_Belief], is_chosen: bool, size: int) -> tuple[Es
     """Each landmark from the first robot that has it in the mine's frame, or else in any.
 
     But one that disputes it comes before the rest, as only its covariance covers both places.
+    A robot has no say if the first knows all that it does and more, which may have ended the dispute.
     """
     best, chosen = ranked[0], dict[int, tuple[_Belief, int]]()
+    ranked = [belief for belief in ranked if not belief.is_outdated_by(best)]
     for disputing, in_mine in itertools.product((True, False), repeat=2):
         for belief in ranked:
             held = belief.landmarks
@@ -144,6 +163,8 @@ def _landmarks_of(ranked: list[_Belief], is_chosen: bool, size: int) -> tuple[Es
 
 
 class _Reader(ABC):
+    ADVICE = ""  # For when an engine fails.
+
     def __init__(self, fleet_key: str, engine: str) -> None:
         self._fleet_key, self._engine = fleet_key, engine
         self.notes: list[str] = []
@@ -159,17 +180,21 @@ class _Reader(ABC):
     def _saved(self, robot: int) -> _Belief | None:
         return None
 
-    def attempt(self, robot: int) -> _Belief | str:
+    def attempts(self, robots: Sequence[int], *neighbours: int) -> list[_Belief | str]:
+        """One that is read from its disk first hears what those neighbours' disks hold."""
+        return list(in_parallel(partial(self._attempt, neighbours), robots, min(core_count(), MAX_WORKERS)))
+
+    def _attempt(self, neighbours: Sequence[int], robot: int) -> _Belief | str:
         """The robot's belief, or why there is none. One robot's loss must not cost the others' paths."""
         cause = "it has no answer and no disk here"
-        for read in (self._saved, self._running, self._from_disk):
+        for read in (self._saved, self._running, partial(self._from_disk, neighbours)):
             try:
                 if belief := read(robot):
                     return belief
             except (InputError, DamagedLogError, RobotError, OSError, msgspec.DecodeError) as error:
                 cause = str(error)
             except Exception as error:  # The engine may be anyone's, and may be why the robot is down.
-                cause = f"its engine raised {error!r}"
+                cause = f"its engine raised {error!r}{self.ADVICE}"
         return cause
 
     def _running(self, robot: int) -> _Belief | None:
@@ -185,32 +210,35 @@ class _Reader(ABC):
                 False,
             )
 
-    def _from_disk(self, robot: int) -> _Belief | None:
-        """Starts the robot on a copy of its disk, with no radio, as after a restart when cut off."""
-        if not (self._disk(robot) / LOG_FILE).exists():
+    def _from_disk(self, neighbours: Sequence[int], robot: int) -> _Belief | None:
+        """Starts the robot on a copy of its disk, as after a restart with only those in reach."""
+        if not all((self._disk(each) / LOG_FILE).exists() for each in (robot, *neighbours)):
             return None
-        with _copy_of(self._disk(robot)) as copy, closing(SqliteDisk(copy, robot)) as disk:
-            alone, now_s = (
-                InlineRobot(robot, secrets.randbits(32), disk, engine_named(self._engine)),
-                0.0,
-            )
-            while now_s < SETTLE_S and alone.engine.progress().state != "settled":
-                now_s = max(now_s + 0.01, min(alone.wake_s, SETTLE_S))
-                alone.poll(now_s)
-            engine = alone.engine
-            trajectory = self._timed(robot, engine.poses(0, MAX_ID, 1), read_log(copy))
+        with ExitStack() as stack:
+            copies = {each: stack.enter_context(copy_of(self._disk(each))) for each in (robot, *neighbours)}
+            engine = stack.enter_context(started(copies, self._engine))[robot].engine
+            trajectory = self._timed(robot, engine.poses(0, MAX_ID, 1), read_log(copies[robot]))
             return _Belief(robot, engine.landmarks(), trajectory, engine.evidence(), True)
+
+    def _time_s(self, robot: int, item: Measurement) -> float:
+        """Counted from the source's `start_s`, which the export adds.
+
+        A feed's times count from the shift's start. A client may instead stamp by the input's own clock.
+        """
+        source, since_s = self.source, item.t - getattr(self.source, "start_t", 0.0)
+        if source and CLOCK_JUMP_S < getattr(today(source), "start_s", 0.0) <= since_s:
+            return item.t - getattr(source, "start_s", 0.0)
+        return source.time_of(robot, item) if isinstance(source, FurtherShift) else item.t
 
     def _timed(self, robot: int, poses: Estimates, log: Iterable[Measurement]) -> Trajectory:
         """A pose's time is that of the first measurement to name it."""
-        times_s, starts, source = dict[int, float](), set[int](), self.source
+        times_s, starts = dict[int, float](), set[int]()
         for item in log:
             if isinstance(item, Survey):
                 continue
             named = (item.from_, item.to) if isinstance(item, Odometry) else (item.pose,)
             if new := [pose for pose in named if pose not in times_s]:
-                time_s = source.time_of(robot, item) if isinstance(source, FurtherShift) else item.t
-                times_s |= dict.fromkeys(new, time_s)
+                times_s |= dict.fromkeys(new, self._time_s(robot, item))
                 starts.update([min(new)] * (len(new) == len(named)))
             elif isinstance(item, Odometry):  # Its prior may have come first.
                 starts.discard(max(named))
@@ -253,7 +281,7 @@ class _FleetReader(_Reader):
         answer, whole = Snapshot.from_json(folder.answer(robot).read_bytes()), folder.poses(robot)
         poses = estimates_from_json(decoded_json(whole, PosesJson).poses) if whole.exists() else answer.poses
         if (folder.disk(robot) / LOG_FILE).exists() or self.source is None:
-            with _copy_of(folder.disk(robot), [LOG_FILE]) as disk:
+            with copy_of(folder.disk(robot), [LOG_FILE]) as disk:
                 trajectory = self._timed(robot, poses, read_log(disk))
         else:  # It ran on another machine.
             trajectory = self._timed(robot, poses, self.source.measurements(robot))
@@ -261,13 +289,15 @@ class _FleetReader(_Reader):
 
 
 class _LoneReader(_Reader):
-    """Of a robot that was started by itself. Its disk names no engine, so the default reads it."""
+    """Of a robot that was started by itself. Its disk names no engine."""
 
-    def __init__(self, place: Path | str, fleet_key: str) -> None:
-        super().__init__(fleet_key, DEFAULT_ENGINE)
+    ADVICE = "; if the robot was started with --engine, give the same here"
+
+    def __init__(self, place: Path | str, fleet_key: str, engine: str) -> None:
+        super().__init__(fleet_key, engine)
         self._place = place
         if isinstance(place, Path):
-            with _copy_of(place, [LOG_FILE]) as copy:
+            with copy_of(place, [LOG_FILE]) as copy:
                 self._robot = owner_of(copy)
             return
         try:
@@ -290,11 +320,3 @@ def _running_elsewhere(fleet: FleetFile) -> dict[int, str]:
         found = zip(fleet.machines.items(), pool.map(fleet_id_at, fleet.machines), strict=True)
         hosts = {urlsplit(url).hostname for (url, name), fleet_id in found if fleet_id.startswith(name)}
     return {robot: url for robot, url in fleet.elsewhere.items() if urlsplit(url).hostname in hosts}
-
-
-@contextmanager
-def _copy_of(folder: Path, names: list[str] | None = None) -> Iterator[Path]:
-    """SQLite writes beside a database even to read it, and the folder may be read-only or someone else's."""
-    with tempfile.TemporaryDirectory(prefix="driftmap-") as scratch:
-        copy_disk(folder, Path(scratch), names)
-        yield Path(scratch)

@@ -75,7 +75,7 @@ def write_exports(
         export.write_paths(draft)
         export.write_truth(draft / "truth")
     pose_count = sum(len(each.times_s) for each in trajectories.values())
-    where = f"{len(landmarks.ids):,} landmarks and {pose_count:,} poses are in {folder}"
+    where = f"{len(export.keys):,} landmarks and {pose_count:,} poses are in {folder}"
     return [f"{where}; the GeoJSON is in {export.projection.title}", *dict.fromkeys(export.notes)]
 
 
@@ -96,9 +96,11 @@ class _Export:
         self._in_mine = Projection(self._about.grid, crs)
         self.projection = self._in_mine if self._frame == MINE_FRAME else Projection(None)
         self.notes: list[str] = []
+        self.keys = [key for key in map(self._key_of, landmarks.ids.tolist()) if key is not None]
+        if twice := [key for key, count in Counter(self.keys).items() if count > 1]:
+            self.notes.append(f"a tag that a client posted has the id {twice[0]}, as one of the input's does")
         # Most readers of JSON take any number for a double. A column must be of one type.
-        keys = map(self._key_of, landmarks.ids.tolist())
-        self._has_long_ids = any(key is not None and abs(key) >= 2**53 for key in keys)
+        self._has_long_ids = any(abs(key) >= 2**53 for key in self.keys)
         if self._has_long_ids:
             self.notes.append("some landmarks' ids are too long for JSON's numbers, so the GeoJSON has text")
         dim = landmarks.means.shape[1]
@@ -198,8 +200,8 @@ class _Export:
         return known, np.array([path[ids[i]] for i in known])
 
     def _key_of(self, landmark: int) -> int | None:
-        """Its id in the input; None if it only stands in for a prior on a position."""
-        return self._renaming.keys.get(landmark, None if isinstance(self._source, DataSet) else landmark)
+        """Its id in the input, if that has it; None if it only stands in for a prior on a position."""
+        return self._renaming.keys.get(landmark, landmark)
 
     def _in_json(self, key: int) -> int | str:
         return str(key) if self._has_long_ids else key

@@ -19,6 +19,7 @@ import msgspec
 from driftmap.fleet.folder import RunFolder, copy_disk
 from driftmap.fleet.folders.likeness import Likeness, moved_tags, repeat_in
 from driftmap.fleet.folders.shifts import Earlier, FurtherShift, Past, day_of, today
+from driftmap.fleet.plan import Waiting
 from driftmap.formats.recording import About, about
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey, encodable, encode_batch
@@ -154,10 +155,12 @@ class Succession:
             named[peer] = max(named.get(peer, 0), end)
         truth = _truth_of(self._last, pasts) if has_worked else before.truth
         tags = ((day and day.truth([])) or Truth()).landmarks
+        # A vehicle that was added to an input's fleet is fed by a client, on a clock of its own.
+        timed = logs.keys() & day.robots if day and not isinstance(day, Waiting) else logs.keys()
         return Earlier(
             shifts=before.shifts + 1,
             robots=pasts,
-            end_t=max((log.end_t for log in logs.values()), default=0.0),
+            end_t=max([before.end_t, *(logs[robot].end_t for robot in timed)]),
             stored_s=max((log.stored_s for log in logs.values()), default=0.0),
             truth=truth,
             seeds=seeds,
