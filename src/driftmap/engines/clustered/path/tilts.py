@@ -15,7 +15,7 @@ from driftmap.engines.clustered.chain.false_tilts import FEWEST, Readings
 from driftmap.engines.clustered.chain.fit import Settled
 from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.candidate import Screened, is_lost
-from driftmap.engines.clustered.path.issued import Issued, among, united
+from driftmap.engines.clustered.path.issued import NONE, Issued, among, united
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.view import PathView
 from driftmap.gaussian.gate import gate
@@ -45,7 +45,9 @@ def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> S
     if store.group.dim < 3 or screened.blames_steps:
         return screened
     own, bare = _tilts_of(store, screened.first, screened.last), screened.settled
-    own = own[~issued.has(own.seqs)]
+    is_new, is_copy = ~issued.has(own.seqs), _repeats(own)  # The original may have been issued long ago.
+    screened = replace(screened, rejected=united(screened.rejected, own.seqs[is_new & is_copy]))
+    own = own[is_new & ~is_copy]
     if not len(own):
         return replace(screened, settled=_with(store, issued, view, bare, own))
     is_off, verdict = _standing(store, issued, view, screened.first)
@@ -56,7 +58,7 @@ def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> S
         is_sound = settled.strain - bare.strain < scale * gate(2, _STRAIN_ALARM if is_sound else _RELAPSE)
     if is_sound and agree.any():
         return replace(screened, settled=settled, rejected=united(screened.rejected, own.seqs[~agree]))
-    asked = own.seqs[~_repeats(own) & (agree.any() or is_contested or is_off)]
+    asked = own.seqs if agree.any() or is_contested or is_off else NONE
     room = _FIRST_DOUBTFUL - len(issued.doubtful)
     if verdict is False and room <= 0:
         asked = np.append(asked, own.seqs[agree])[-1:]
