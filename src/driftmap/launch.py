@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import resource
 import secrets
@@ -132,7 +133,8 @@ def _assembled(
             progress.say(f"resuming the fleet in {folder.path} from its robots' disks")
         try:
             machine.ledger.open()
-            yield machine, manifest, Course(machine, manifest, claim.resumes, serve_page)
+            page = functools.partial(serve_page, secret=bool(site.fleet_key))
+            yield machine, manifest, Course(machine, manifest, claim.resumes, page)
         finally:
             with _signals(signal.SIG_IGN):  # A second Ctrl-C must not cut the clean-up short.
                 stack.close()

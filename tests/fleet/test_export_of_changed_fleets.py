@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from typer.testing import CliRunner
 
-from driftmap import Fleet
+from driftmap import Fleet, RobotClient
 from driftmap.cli import app
 from driftmap.fleet import folder
 from driftmap.fleet.results import results_in
@@ -118,3 +118,13 @@ def test_what_the_fleet_learns_after_a_robot_stops_moves_its_path_and_ends_its_d
 
     assert not len(landmarks.disputed) and landmarks.means[2] == pytest.approx([5.5, 2], abs=0.02)
     assert np.abs(trajectories[1].poses.means[:, 1]).max() < 0.2
+
+
+def test_a_running_robot_that_refuses_the_export_is_not_called_stopped(tmp_path, monkeypatch):
+    def refuse(client):
+        raise OSError("it wants a token")
+
+    with Fleet(robots=1, out=tmp_path) as fleet:
+        fleet.robot(0).post(numbered(drive(0, 10)))
+        monkeypatch.setattr(RobotClient, "snapshot", refuse)
+        assert results_in(tmp_path, None, "").notes == ["robot 0: read from disk, as it wants a token"]

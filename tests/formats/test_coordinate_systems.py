@@ -1,10 +1,14 @@
 """An export lands where a surveyor would put it, or says why it may not."""
 
+import json
+
 import numpy as np
 import pytest
 from pyproj import CRS
 
 from driftmap.formats.gis import Projection
+from driftmap.model.errors import InputError
+from driftmap.world.centre_lines import read_drawing
 from driftmap.world.grid import Grid
 from tests.world.test_centre_lines import drawn
 
@@ -62,3 +66,44 @@ def test_depths_and_heights_convert(source, target, expected):
 def test_a_shift_that_proj_cannot_make_is_named(source, target, point, words):
     notes = Projection(Grid(source), target).caveats(np.array([point], float))
     assert [words in note for note in notes] == [True] * bool(words)
+
+
+def test_a_mines_own_heights_have_their_offset_both_ways():
+    metre = 'LENGTHUNIT["metre",1]'
+    own = (
+        f'COMPOUNDCRS["Mine",{CRS("EPSG:26913").to_wkt()},VERTCRS["Mine level",BASEVERTCRS["NAVD88 height",'
+        'VDATUM["North American Vertical Datum 1988"],ID["EPSG",5703]],DERIVINGCONVERSION["Offset",'
+        f'METHOD["Vertical Offset",ID["EPSG",9616]],PARAMETER["Vertical Offset",3000,{metre},'
+        f'ID["EPSG",8603]]],CS[vertical,1],AXIS["height (H)",up,{metre}]]]'
+    )
+    assert Projection(Grid("EPSG:26913+5703"), own)(PORTAL)[0, 2] == pytest.approx(3100)
+    assert Projection(Grid(own), "EPSG:26913+6357")(PORTAL)[0, 2] == pytest.approx(2900)
+
+
+@pytest.mark.parametrize("heights", ["6357", "6360"], ids=["depths", "feet"])
+def test_plain_metres_are_not_passed_off_as_depths_or_feet(heights):
+    with pytest.raises(InputError, match="metres"):
+        Projection(None, f"EPSG:26913+{heights}")
+
+
+def test_a_drawing_in_grads_has_its_portal_at_the_origin(tmp_path):
+    shift = drawn(tmp_path, [[[2.0, 50.0], [2.002, 50.0]]], "EPSG:4807")
+    assert shift.mine.tunnels[0].points[0, :2] == pytest.approx([0, 0], abs=1e-3)
+
+
+@pytest.mark.parametrize("holder", ["feature", "geometry"])
+def test_a_crs_counts_wherever_a_drawing_has_it(tmp_path, holder):
+    def read(*names):
+        features = []
+        for n, name in enumerate(names):
+            crs = {holder: {"crs": {"type": "name", "properties": {"name": name}}}}
+            line = {"type": "LineString", "coordinates": [[3e6 + 500 * k, 17e5] for k in (n, n + 1)]}
+            features.append({"type": "Feature", "geometry": line | crs.get("geometry", {})})
+            features[-1] |= crs.get("feature", {})
+        (tmp_path / "a.json").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+        return read_drawing(tmp_path / "a.json", 2, False)
+
+    lines = read("EPSG:2232", "urn:ogc:def:crs:EPSG::2232").lines
+    assert sum(line.chainage_m[-1] for line in lines) == pytest.approx(304.8, abs=0.1)
+    with pytest.raises(InputError, match="several coordinate systems"):
+        read("EPSG:2232", "EPSG:2231")

@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -54,6 +54,7 @@ class _Belief:
     trajectory: Trajectory
     evidence: Evidence
     from_disk: bool
+    failure: str = ""  # Why its process gave none, if it is running.
 
     @property
     def dimension(self) -> int | None:
@@ -95,7 +96,9 @@ def results_in(path: Path | str, robot: int | None, fleet_key: str, engine: str 
         raise InputError(f"robot {robot} has no answer: {missing.get(robot, f'{path} holds no robot')}")
     for cause in dict.fromkeys(missing.values()):
         notes.append(f"{_named(r for r in missing if missing[r] == cause)}: missing, as {cause}")
-    if stopped := [belief.robot for belief in beliefs.values() if belief.from_disk]:
+    if failed := [belief for belief in beliefs.values() if belief.from_disk and belief.failure]:
+        notes.append(f"{_named(each.robot for each in failed)}: read from disk, as {failed[0].failure}")
+    if stopped := [belief.robot for belief in beliefs.values() if belief.from_disk and not belief.failure]:
         notes.append(f"{_named(stopped)}: not running, so read from disk, as believed when stopping")
     if pathless := [
         r for r, each in beliefs.items() if each.trajectory.starts and not len(each.trajectory.times_s)
@@ -186,16 +189,16 @@ class _Reader(ABC):
 
     def _attempt(self, neighbours: Sequence[int], robot: int) -> _Belief | str:
         """The robot's belief, or why there is none. One robot's loss must not cost the others' paths."""
-        cause = "it has no answer and no disk here"
+        cause = ""
         for read in (self._saved, self._running, partial(self._from_disk, neighbours)):
             try:
                 if belief := read(robot):
-                    return belief
+                    return replace(belief, failure=cause) if robot in self._urls else belief
             except (InputError, DamagedLogError, RobotError, OSError, msgspec.DecodeError) as error:
                 cause = str(error)
             except Exception as error:  # The engine may be anyone's, and may be why the robot is down.
                 cause = f"its engine raised {error!r}{self.ADVICE}"
-        return cause
+        return cause or "it has no answer and no disk here"
 
     def _running(self, robot: int) -> _Belief | None:
         if robot not in self._urls:

@@ -32,10 +32,10 @@ class Projection:
     def __init__(self, grid: Grid | None, asked: str | None = None) -> None:
         if grid is None and asked is not None:
             crs = crs_named(asked)
-            if crs.is_geographic or crs.axis_info[0].unit_conversion_factor != 1:
+            if crs.is_geographic or crs.axis_info[0].unit_conversion_factor != 1 or height_m(crs) != 1:
                 raise InputError(
                     f"the input names no coordinate system, so --crs must name the one that its metres are "
-                    f"in, and {asked} is not in metres"
+                    f"in, and {asked} is not in metres east, north and up"
                 )
             grid = Grid(asked)
         self._grid, self._name = grid, asked or (grid.crs if grid else LOCAL_CRS)
@@ -82,8 +82,9 @@ class Projection:
         drawn = self._grid.from_metres(points)
         if self._name == self._grid.crs:
             return drawn
-        moved = transformed(crs_named(self._grid.crs), self._crs, drawn)
-        moved[:, 2:] *= height_m(crs_named(self._grid.crs)) / height_m(self._crs)
+        moved = transformed(source := crs_named(self._grid.crs), self._crs, drawn)
+        above_datum_m = moved[:, 2:] * height_m(source) - _datum_height_m(source)
+        moved[:, 2:] = (above_datum_m + _datum_height_m(self._crs)) / height_m(self._crs)
         return moved
 
     def write(
@@ -150,6 +151,17 @@ def _missing_grids(source: "CRS", target: "CRS", point: Floats) -> list[str]:
         ways = TransformerGroup(source.to_2d(), target.to_2d(), area_of_interest=there)
     best = [] if ways.best_available else ways.unavailable_operations[0].grids
     return [grid.short_name for grid in best if not grid.available]
+
+
+def _datum_height_m(crs: "CRS") -> float:
+    """The height that it gives its own datum. Mines add a constant, so that no level is negative."""
+    from pyproj import CRS, Transformer
+
+    heights = crs.sub_crs_list[-1] if crs.is_compound else None
+    if heights is None or not heights.is_derived:
+        return 0.0
+    national = CRS.from_json_dict({"type": "VerticalCRS", **heights.to_json_dict()["base_crs"]})
+    return float(Transformer.from_crs(national, heights).transform(0.0, 0.0, 0.0)[2]) * height_m(crs)
 
 
 def _height_datum(crs: "CRS") -> str | None:

@@ -12,14 +12,14 @@ from driftmap.fleet.folder import FleetFile
 from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.roll import Stage
 from driftmap.model.source import LinkEvent
-from driftmap.robot.api.guard import is_loopback
 from driftmap.view.live import LivePage
 
 
-def serve_page(machine: Machine, session: aiohttp.ClientSession) -> AbstractAsyncContextManager[str]:
-    """Serves the page for as long as the block lasts, and gives its URL."""
-    needs_key = not (machine.roll.alone and is_loopback(machine.job.host))
-    return LivePage(_MachineSubject(machine), session).serving(secret=needs_key)
+def serve_page(
+    machine: Machine, session: aiohttp.ClientSession, secret: bool
+) -> AbstractAsyncContextManager[str]:
+    """Serves the page for as long as the block lasts, and gives its URL, which may hold a secret."""
+    return LivePage(_MachineSubject(machine), session).serving(secret)
 
 
 class _MachineSubject:

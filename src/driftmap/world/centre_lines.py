@@ -168,7 +168,7 @@ def _lines_of(root: _Node, dimension: int, plain: bool) -> tuple[list[Tunnel], G
         raise InputError("it has no LineString")
     points = np.concatenate([line.points for line in drawn])
     missing, points = np.isnan(points[:, 2]), np.nan_to_num(points)
-    grid, notes = _grid_of(root.crs, points, dimension == 3 and not plain)
+    grid, notes = _grid_of(_crs_of(root), points, dimension == 3 and not plain)
     points = points if grid is None else grid.to_metres(points)
     points[missing & (not plain), 2] = np.nan
     if dimension == 3 and missing.any() and not missing.all():
@@ -242,14 +242,28 @@ def _in_space(positions: list[list[float]]) -> Floats:
     return np.array([[*position, np.nan][:3] for position in positions])
 
 
-def _grid_of(crs: _Crs | None, points: Floats, has_depths: bool) -> tuple[Grid | None, list[str]]:
+def _crs_of(root: _Node) -> str | None:
+    """Any object may name it. GDAL does at the root, and PostGIS in each geometry."""
+    names = list(dict.fromkeys(_crs_names_in(root)))
+    if other := next((name for name in names[1:] if crs_named(name) != crs_named(names[0])), None):
+        raise InputError(f"it has several coordinate systems, {names[0]} and {other}; save it with one crs")
+    return next(iter(names), None)
+
+
+def _crs_names_in(node: _Node) -> Iterator[str]:
+    if node.crs:
+        yield str(node.crs.properties.get("name") or f"EPSG:{node.crs.properties.get('code')}")
+    for inner in filter(None, (*node.features, *node.geometries, node.geometry)):
+        yield from _crs_names_in(inner)
+
+
+def _grid_of(name: str | None, points: Floats, has_depths: bool) -> tuple[Grid | None, list[str]]:
     """No mine fits in one square metre, so coordinates that would are degrees."""
     east, north = points[:, :2].T
     widths = np.ptp(east), np.ptp(east % 360) or np.inf  # The second is across the antimeridian.
     fit_degrees = bool((np.abs(points[:, :2]) <= [360, 90]).all() and max(min(widths), np.ptp(north)) <= 1)
-    if crs is None:
+    if name is None:
         return Grid.of(LONGITUDE_LATITUDE, points[0]) if fit_degrees else None, []
-    name = str(crs.properties.get("name") or f"EPSG:{crs.properties.get('code')}")
     if crs_named(name).is_geographic and not fit_degrees:
         return None, [
             f"its crs is {name}, but the coordinates are no mine's degrees, so they are read as metres"

@@ -66,7 +66,8 @@ class Grid(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
         up_m = up_m if has_depths else abs(up_m)
         if crs.to_2d().is_engineering or crs.geodetic_crs is None:
             return cls(name, None, (unit_m, unit_m, up_m))
-        longitude, latitude = transformed(crs, crs.geodetic_crs, portal[None])[0, :2].tolist()
+        degrees = round(np.degrees(crs.geodetic_crs.axis_info[0].unit_conversion_factor), 12)  # In its unit.
+        longitude, latitude = (degrees * transformed(crs, crs.geodetic_crs, portal[None])[0, :2]).tolist()
         projected = cls(name, (longitude, latitude), (1.0, 1.0, up_m))
         if not crs.is_geographic:
             at, east, north = projected.to_metres(portal + np.array([[0, 0, 0], [1, 0, 0], [0, 1, 0]]))[:, :2]
