@@ -6,6 +6,6 @@
 
 **Cause.** `_Reader.attempt` in `fleet/results.py` drops the robot's refusal once the disk has been read.
 
-**Fix.** None yet: the bug is open.
+**Fix.** The note gives the refusal, and calls only a robot with no URL "not running".
 
-**Test.** `tests/fleet/test_export_without_a_key.py::test_a_robot_that_wants_the_key_is_not_said_to_have_stopped`, which is expected to fail.
+**Test.** `test_a_running_robot_that_refuses_the_export_is_not_called_stopped`.

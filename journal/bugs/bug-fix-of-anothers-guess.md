@@ -8,4 +8,4 @@
 
 **Fix.** A line goes by its own file's vertices (01720e64). The tester's case then passed.
 
-**Test.** `tests/formats/test_silent_misreads.py::test_a_vertex_is_held_where_the_file_that_fixes_it_says`.
+**Test.** `tests/formats/test_g2o_folders.py`.

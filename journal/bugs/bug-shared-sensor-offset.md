@@ -8,4 +8,4 @@
 
 **Fix.** A line goes by its own file's offsets (01720e64). The tester's case then passed.
 
-**Test.** `tests/formats/test_silent_misreads.py::test_each_robots_file_has_its_own_sensor_offsets`.
+**Test.** `tests/formats/test_g2o_folders.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Readers._room` in `robot/api/connections.py` picks the answer with the most unsent bytes. Among answers of one size, that is the newcomer.
 
-**Fix.** None yet: the bug is open.
+**Fix.** The reader that has gone longest without taking a part gives way. Only among readers that all keep up does the newcomer get 429.
 
-**Test.** `tests/robot/test_sharing_a_robot.py::test_readers_that_have_stopped_give_way_to_a_new_one`, which is expected to fail.
+**Test.** `tests/robot/test_sharing_a_robot.py::test_readers_that_have_stopped_give_way_to_a_new_one`.

@@ -6,6 +6,6 @@
 
 **Cause.** By reading: `Readers.stream` gives one `write` 60 s. Linux wakes a writer only when a third of its 4 MiB send buffer is free, which takes longer.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `TCP_NOTSENT_LOWAT` lets the kernel hold only one unsent part, so each part that is read shows.
 
-**Test.** `tests/robot/test_sharing_a_robot.py::test_a_slow_reader_that_never_pauses_is_not_dropped`, which is expected to fail.
+**Test.** `tests/robot/test_sharing_a_robot.py::test_a_slow_reader_that_never_pauses_is_not_dropped`.

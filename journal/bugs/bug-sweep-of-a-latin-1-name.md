@@ -6,6 +6,6 @@
 
 **Cause.** Only `run`'s plan, in `fleet/plan.py`, refuses such a name.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Both commands make the same check, before they start.
 
-**Test.** `tests/formats/test_silent_misreads.py::test_a_sweep_reads_or_refuses_a_name_that_is_not_utf_8`, which is expected to fail.
+**Test.** `tests/formats/test_silent_misreads.py::test_a_sweep_reads_or_refuses_a_name_that_is_not_utf_8`.

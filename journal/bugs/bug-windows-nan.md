@@ -8,4 +8,4 @@
 
 **Fix.** Such a word is no longer read as a number, and its line is named (01720e64). The tester's case then passed.
 
-**Test.** `tests/formats/test_silent_misreads.py::test_a_nan_as_microsofts_runtime_prints_it_is_refused`.
+**Test.** `tests/formats/test_g2o_folders.py`.

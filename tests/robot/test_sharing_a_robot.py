@@ -38,7 +38,6 @@ def test_a_small_query_overtakes_large_joints(robot):
         assert sum(map(has_an_answer, large)) < 30
 
 
-@open_bug("stalled-readers-are-kept")
 def test_readers_that_have_stopped_give_way_to_a_new_one(robot):
     robot.client.post(drive(100_000))
     with ExitStack() as stack:
@@ -48,7 +47,6 @@ def test_readers_that_have_stopped_give_way_to_a_new_one(robot):
         assert is_answered_whole(stack.enter_context(ask(robot, "/v1/poses")))
 
 
-@open_bug("steady-reader-dropped")
 @pytest.mark.skipif(not hasattr(socket, "TCP_CORK"), reason="it rests on how Linux wakes a writer")
 def test_a_slow_reader_that_never_pauses_is_not_dropped(monkeypatch):
     """It reads at 100 kbps for two minutes of the loop's time, which passes only as it reads."""

@@ -9,6 +9,7 @@ from driftmap.cli import options
 from driftmap.cli.display import Display
 from driftmap.cli.search import Workers
 from driftmap.model.errors import InputError
+from driftmap.system.files import require_utf8_name
 
 
 def sweep(
@@ -61,6 +62,7 @@ def sweep(
     from driftmap.virtual import sweep as sweeping
     from driftmap.virtual.sweep.files import saved_in
 
+    require_utf8_name(source or "")
     if out and not overwrite and saved_in(out):
         raise InputError(f"{out} holds an earlier sweep: choose another folder, or give --overwrite")
     fixed = options.overrides_from(settings) | ({} if robots is None else {"robots": str(robots)})

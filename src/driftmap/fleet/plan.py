@@ -11,6 +11,7 @@ import msgspec
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Source
+from driftmap.system.files import require_utf8_name
 
 ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at 70 measurements a second.
 MAX_SHARDS = 15
@@ -46,10 +47,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         if self.robots is not None and self.robots < 1:
             raise InputError(f"--robots must be at least 1, not {self.robots}")
         for path in filter(None, (self.input, self.after)):
-            if path != path.encode(errors="replace").decode():
-                raise InputError(
-                    f"the name {path!a} is not UTF-8, so the run's files can't hold it; rename it"
-                )
+            require_utf8_name(path)
         if self.input is None and self.robots is None:
             raise InputError("give an INPUT to replay, or --robots N for robots that wait for a client")
         if self.input is None and self.overrides:

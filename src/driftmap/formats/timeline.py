@@ -34,7 +34,7 @@ class Timeline:
         self.first_s, self.first_line, self.last_s = math.inf, 0, -math.inf
         self._first_pose, self._newest_pose, self._newest_pose_s = -1, -1, -math.inf
         self._poses = 0
-        self._return: tuple[int, int] | None = None  # The line of a step from the first pose, and its end.
+        self._return: tuple[int, Odometry] | None = None  # The last step and its line, if its poses were old.
 
     def add(self, line: int, item: Measurement) -> None:
         if not self.first_line:
@@ -53,21 +53,37 @@ class Timeline:
             self._reach(line, item.pose, item.pose, item.t)
 
     def _step(self, line: int, step: Odometry) -> None:
-        """Odometry may join two old poses, but a path that runs from the first pose again is a restart."""
+        """Odometry may join two old poses, but a path that is driven again under old ids is a restart."""
         earlier, later = sorted((step.from_, step.to))
-        if later < self._newest_pose and self._return and self._return[1] == earlier:
-            raise error_at(
-                self.path,
-                self._return[0],
-                f"robot {self._robot}'s odometry goes back to pose {self._first_pose} after pose "
-                f"{self._newest_pose}; after a restart, go on with new pose ids, the first in a start",
-            )
         is_old = later < self._newest_pose
-        self._return = (line, later) if is_old and earlier == self._first_pose else None
+        if earlier < self._first_pose:
+            raise self._restart(line, step)
+        if is_old and self._return and self._drives_on(self._return[1], step):
+            raise self._restart(*self._return)
+        self._return = (line, step) if is_old else None
         if is_old:
             what = "odometry joins two old poses, and counts as another measurement of them"
             self._notes.add(f"{self.path}, line {line}", what)
         self._reach(line, earlier, later, step.t)
+
+    def _drives_on(self, first: Odometry, second: Odometry) -> bool:
+        """Whether two old steps run from the first pose, or at the path's own pace after its newest pose.
+
+        A second odometry that comes in batches has the times of its poses, or one time for a whole batch.
+        """
+        if max(first.from_, first.to) != min(second.from_, second.to):
+            return False
+        period_s = (self._newest_pose_s - self.first_s) / self._poses
+        is_later = first.t > self._newest_pose_s and second.t - first.t > period_s / 2
+        return is_later or self._first_pose in (first.from_, first.to)
+
+    def _restart(self, line: int, step: Odometry) -> InputError:
+        return error_at(
+            self.path,
+            line,
+            f"robot {self._robot}'s odometry goes back to pose {min(step.from_, step.to)} after pose "
+            f"{self._newest_pose}; after a restart, go on with new pose ids, the first in a start",
+        )
 
     def _reach(self, line: int, earlier: int, pose: int, t: float) -> None:
         """A sighting may be stamped late or early, so only poses show that the clock went back."""

@@ -94,3 +94,8 @@ class Scratch:
             return self._file.write(data) == len(data)
         except OSError:
             return False
+
+
+def require_utf8_name(path: str) -> None:
+    if path != path.encode(errors="replace").decode():
+        raise InputError(f"the name {path!a} is not UTF-8, so the run's files can't hold it; rename it")

@@ -7,9 +7,10 @@ that is least likely to miss it, and goes on serving the others.
 import asyncio
 import resource
 import socket
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NoReturn
 
 from aiohttp import web
@@ -20,6 +21,7 @@ MAX_CONNECTIONS = 1000
 OWN_FILES = 64  # Kept for the disk and the radio.
 MAX_UNREAD_BYTES = 16 * 2**20  # Besides the largest answer, which may be of any size.
 CHUNK_BYTES = 2**16  # What the socket does not take at once is copied, so a large answer goes in parts.
+SLOW_S = 1.0  # A reader that takes longer over one part gives way to a new caller.
 PATIENCE_S = 60.0  # With a caller that sends no request, or has stopped sending one or reading its answer.
 
 
@@ -78,10 +80,14 @@ class _Unread:
     request: web.Request
     held_bytes: int
     unsent_bytes: int
+    read_s: float = field(default_factory=time.monotonic)  # When its caller last took a part.
+
+    def burden(self) -> tuple[float, int]:
+        return max(time.monotonic() - self.read_s, SLOW_S), self.unsent_bytes
 
 
 class Readers:
-    """Sends large answers. When they take too much memory, the one with the most left to send gives way."""
+    """Sends large answers. When memory runs short, the slowest gives way, or else that with most to send."""
 
     def __init__(self) -> None:
         self._answers: set[_Unread] = set()
@@ -103,6 +109,7 @@ class Readers:
         """JSON that is made as it is sent, with about `held_bytes` of it in memory at a time."""
         response = web.StreamResponse(headers={"Content-Type": "application/json"})
         response.content_length = length
+        _buffer_one_part(request)
         with self._room(_Unread(request, held_bytes, held_bytes)) as unread, suppress(ConnectionError):
             await response.prepare(request)
             if request.method == "HEAD":
@@ -113,6 +120,7 @@ class Readers:
                         async with asyncio.timeout(PATIENCE_S):
                             await response.write(bytes(part[start : start + CHUNK_BYTES]))
                         unread.unsent_bytes -= CHUNK_BYTES
+                        unread.read_s = time.monotonic()
                     await asyncio.sleep(0)  # Acknowledgements go on between parts.
             except TimeoutError:
                 hang_up(request)
@@ -123,7 +131,7 @@ class Readers:
         self._answers.add(new)
         try:
             while sum(sorted(answer.held_bytes for answer in self._answers)[:-1]) > MAX_UNREAD_BYTES:
-                longest = max(self._answers, key=lambda answer: answer.unsent_bytes)
+                longest = max(self._answers, key=_Unread.burden)
                 if longest is new:
                     raise Refusal(429, "too many large answers are still being read")
                 self._answers.remove(longest)
@@ -131,6 +139,13 @@ class Readers:
             yield new
         finally:
             self._answers.discard(new)
+
+
+def _buffer_one_part(request: web.Request) -> None:
+    """Or the kernel takes megabytes at once, and a slow reader seems silent until they have gone."""
+    if caller := request.get_extra_info("socket"):
+        with suppress(OSError):  # It may have left.
+            caller.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, CHUNK_BYTES)
 
 
 def hang_up(request: web.Request) -> None:
