@@ -28,6 +28,7 @@ from driftmap.geometry import Group
 from driftmap.system.history import HISTORY, Appender, History
 
 _NUMBERS_NOTE, _LIFE_NOTE, _KEPT_NOTE = b"cn", b"cj", HISTORY + b"ends/"
+KEEPERS_NOTES = _LIFE_NOTE, _KEPT_NOTE
 _LIFE = Struct(">qq")  # With its robot.
 _GAP_S = 5.0  # Between a robot's letters to its keepers, while it drives.
 _LEAST_VARIANCE = 1e-10
@@ -88,7 +89,7 @@ class Depositor:
             rows = self._ends.rows([page])
             pulls, bears = standing(self._robot, rows, believed)
             rows = rows[rows["heard"] & ~rows["kept"] & (bears | ~pulls)]
-            for key, end in zip(keys_of(rows), _as_heard(self._group, rows), strict=True):
+            for key, end in zip(keys_of(rows), as_heard(self._group, rows), strict=True):
                 if (keeper := next((x for x in nearest if x != key.peer), None)) is None:
                     self._only_with[key.peer].add(page)
                 elif (key, end.version) not in flying:
@@ -105,7 +106,7 @@ class Depositor:
         return {_NUMBERS_NOTE: msgspec.msgpack.encode(self._numbers)} if has_news else {}
 
 
-def _as_heard(group: Group, rows: Rows) -> Iterator[Restated]:
+def as_heard(group: Group, rows: Rows) -> Iterator[Restated]:
     """What the other ends would restate. An owner adds the measurement's noise to what it hears."""
     heard, noise = matrices_of(rows, Matrix.HEARD), matrices_of(rows, Matrix.NOISE)
     variances, axes = np.linalg.eigh(heard @ heard.mT - noise @ noise.mT)

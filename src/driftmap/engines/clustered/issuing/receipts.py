@@ -139,7 +139,7 @@ class Receipts:
                 for body, term in ((body, Addressed.from_bytes(body)) for body in fresh):
                     rows, needs = term.share.account.ranges.tolist(), term.share.account.needs.tolist()
                     held = holdings.taker(term.sum, rows)
-                    if holdings.is_tainted(term.head.absorbed):
+                    if not holdings.drives.standing(term):
                         continue
                     is_part = copy.turn < CUSTODIANS_TURN
                     # Another life's shorter piece, bound for the same sum, may have been lifted in its place.

@@ -1,0 +1,175 @@
+"""Which drive a raw closure or peer sighting means, if its peer's id has named several.
+
+It has only an id and a pose number, and each drive may have such a pose. So each drive pins that pose, and
+every belief tests the closure against all of them, in a solve that has no such closure. No clock is asked and
+the owner has no say, so the verdict is a function of the evidence that is held.
+
+A closure goes to the one drive that it fits, or that is left when the others refute it. If all refute it, it
+is rejected. Otherwise it stays out of the belief, and is listed as left out.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+import numpy as np
+
+from driftmap.engines.clustered.evidence.evidence import Choice
+from driftmap.engines.clustered.evidence.raw import Item, peers_pose
+from driftmap.engines.clustered.wire.drives import Drives
+from driftmap.gaussian.factor import Factor, PoseKey
+from driftmap.gaussian.gate import gate
+from driftmap.geometry import Group
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.ranges import numbers_in
+from driftmap.outliers.belief import Belief
+
+# Two drives in one tunnel may be this near. A test that can't see so much speaks for neither.
+TELLING_M = 1.0
+
+
+@dataclass
+class _Reading:
+    """A closure, taken as one to a pose that the belief holds."""
+
+    factor: Factor
+    fits: bool = False
+    is_refuted: bool = False
+    agrees: bool = False  # With its owner's closure before or after it. That needs no common frame.
+
+
+class Attribution:
+    def __init__(self, group: Group) -> None:
+        self._group = group
+        self._made: dict[tuple[Item, int], Item] = {}  # So that equal evidence is the same claims.
+
+    def decided(self, contested: Sequence[Item], drives: Drives, belief: Belief) -> dict[Item, Item]:
+        """What stands for each of those that doesn't stay out. The belief has none of them."""
+        readings = _readings(self._group, contested, drives, belief)
+        made, self._made, decided = self._made, {}, {}
+        for item in contested:
+            peer, pose = _factor_of(item).poses[0]
+            ids = drives.ids_for(peer, pose)
+            if (meant := _meant(ids, readings[item], peer in drives.unnamed)) is not None:
+                decided[item] = self._made[item, meant] = made.get((item, meant)) or _sent_to(item, meant)
+            elif all(x in readings[item] and readings[item][x].is_refuted for x in ids):
+                rejection = item.account._replace(listed_rejected=item.account.ranges)
+                decided[item] = replace(item, account=rejection, claims=())
+        return decided
+
+
+def contested_among(items: Iterable[Item], drives: Drives) -> list[Item]:
+    if not (drives.moves or drives.unnamed):
+        return []
+    return [item for item in items if (named := peers_pose(item)) and drives.is_contested(*named)]
+
+
+def redirected_in(choice: Choice) -> Ints:
+    """As in `Evidence`, but in no order."""
+    sums = choice.holdings.sums
+    moved = [(item.account, item.new_peer) for item in choice.items if item.new_peer is not None]
+    moved += [(sums[x].account(side), to) for x, side in choice.sides if (to := sums[x].new_peer) is not None]
+    rows = [(x.ranges[0, 0], seq, peer) for x, peer in moved for seq in numbers_in(x.ranges[:, 1:])]
+    return np.array(rows, dtype=np.int64).reshape(-1, 3)
+
+
+def _meant(ids: list[int], readings: Mapping[int, _Reading], has_unnamed: bool) -> int | None:
+    """The first id is the one that was posted. There is no reading for a drive whose pose is absent."""
+    possible = [x for x in ids if x not in readings or not readings[x].is_refuted]
+    tested = [x for x in possible if x in readings]
+    if not possible:  # Unless it is false, something else is: the belief will judge.
+        return None if has_unnamed else _only(x for x in ids if readings[x].agrees)
+    if fitting := [x for x in tested if readings[x].fits]:
+        return _only(fitting)
+    if tested == ids[:1]:  # Nothing speaks against the drive that it names, or for another.
+        return ids[0]
+    if has_unnamed or tested != possible:
+        return None
+    return tested[0] if len(tested) == 1 else _only(x for x in tested if readings[x].agrees)
+
+
+def _only(ids: Iterable[int]) -> int | None:
+    some = list(ids)
+    return some[0] if len(some) == 1 else None
+
+
+def _readings(
+    group: Group, contested: Sequence[Item], drives: Drives, belief: Belief
+) -> dict[Item, dict[int, _Reading]]:
+    readings: dict[Item, dict[int, _Reading]] = {item: {} for item in contested}
+    runs = defaultdict[object, dict[int, _Reading]](dict)  # By robots and frames, and then by seq.
+    for item in contested:
+        for factor in _alternatives(_factor_of(item), drives):
+            drive, frames = factor.poses[0][0], (*map(belief.frame_of, _ends(factor)),)
+            if None not in frames:
+                reading = _tested(group, factor, belief) if frames[0] == frames[1] else _Reading(factor)
+                readings[item][drive] = runs[item.owner, drive, frames].setdefault(item.rows[0][1], reading)
+    for run in runs.values():
+        for one, other in pairwise(run[seq] for seq in sorted(run) if not run[seq].factor.polar):
+            if _agree(group, one.factor, other.factor, belief):
+                one.agrees = other.agrees = True
+    return readings
+
+
+def _alternatives(factor: Factor, drives: Drives) -> Iterator[Factor]:
+    peer, pose = factor.poses[0]
+    return (replace(factor, poses=((drive, pose),)) for drive in drives.ids_for(peer, pose))
+
+
+def _tested(group: Group, factor: Factor, belief: Belief) -> _Reading:
+    """Of one whose two poses are in one frame."""
+    (own, named), covariance = belief.poses(_ends(factor)), belief.covariance(_ends(factor))
+    offset = np.hstack(group.pose_residual(own, named, group.between(own, named))[1:])[: group.dim]
+    is_telling = np.linalg.eigvalsh(offset @ covariance @ offset.T)[-1] <= TELLING_M**2
+    if factor.polar:
+        residual, for_own, for_point = group.polar_residual(
+            own, named[: group.dim], factor.landmark_values[0]
+        )
+        slope = np.hstack([for_own, for_point @ group.along_frame_axes(named)[: group.dim]])
+    else:
+        residual, for_own, for_named = group.pose_residual(own, named, factor.pose_values[0])
+        slope = np.hstack([for_own, for_named])
+    passes = _passes(residual, slope @ covariance @ slope.T + _noise(factor), belief)
+    return _Reading(factor, fits=passes and bool(is_telling), is_refuted=not passes)
+
+
+def _agree(group: Group, one: Factor, other: Factor, belief: Belief) -> bool:
+    """Whether the other fits, once the first has placed the peer's path."""
+    owns, nameds = zip(_ends(one), _ends(other), strict=True)
+    (own, next_own), (named, next_named) = belief.poses(owns), belief.poses(nameds)
+    onward = group.between(named, next_named)
+    placed = group.compose(group.compose(own, one.pose_values[0]), onward)
+    residual, for_next_own, for_placed = group.pose_residual(next_own, placed, other.pose_values[0])
+    for_noise = for_placed @ group.adjoint(group.inverse(onward))
+    for_owns = np.hstack([for_noise @ group.adjoint(group.inverse(one.pose_values[0])), for_next_own])
+    for_nameds = np.hstack([-for_noise, for_placed])
+    spread = (
+        for_owns @ belief.covariance(owns) @ for_owns.T
+        + for_nameds @ belief.covariance(nameds) @ for_nameds.T
+        + for_noise @ _noise(one) @ for_noise.T
+    )
+    return _passes(residual, spread + _noise(other), belief)
+
+
+def _passes(residual: Floats, covariance: Floats, belief: Belief) -> bool:
+    return bool(residual @ np.linalg.solve(covariance, residual) <= gate(len(residual)) * belief.inflation)
+
+
+def _noise(factor: Factor) -> Floats:
+    return np.linalg.inv(factor.root.T @ factor.root)
+
+
+def _ends(factor: Factor) -> tuple[PoseKey, PoseKey]:
+    return factor.anchor, factor.poses[0]
+
+
+def _factor_of(item: Item) -> Factor:
+    assert item.claims[0].factor
+    return item.claims[0].factor
+
+
+def _sent_to(item: Item, drive: int) -> Item:
+    peer, pose = (factor := _factor_of(item)).poses[0]
+    claim = replace(item.claims[0], factor=replace(factor, poses=((drive, pose),)))
+    return item if drive == peer else replace(item, claims=(claim,), new_peer=drive)

@@ -1,0 +1,68 @@
+"""The drives that each id has named, and what becomes of evidence that rests on one that was cast out."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from driftmap.engines.base import Move
+from driftmap.engines.clustered.wire import tables
+from driftmap.engines.clustered.wire.sums import merged_rows, own_and_other_needs
+from driftmap.engines.clustered.wire.terms import Addressed
+from driftmap.gaussian.table import Row
+
+
+class StandingTerm(NamedTuple):
+    term: Addressed
+    new_peer: int | None = None  # The id that its closures' peer has now, if that has changed.
+
+
+@dataclass(frozen=True)
+class Drives:
+    """The verdicts of `evidence/lineages.py`. Lives go by their names, as in `wire/lineage.py`."""
+
+    outcasts: frozenset[int] = frozenset()
+    moves: Mapping[int, tuple[Move, ...]] = field(default_factory=dict)  # By old id.
+    moved: Mapping[int, Move] = field(default_factory=dict)  # By outcast.
+    unnamed: frozenset[int] = frozenset()  # The ids with an outcast drive that has yet to get its own.
+
+    def ids_for(self, robot: int, pose: int) -> list[int]:
+        """That id, and then the new ids of its drives that may have that pose."""
+        ids = [robot]
+        for each in ids:
+            moves = self.moves.get(each, ())
+            ids += sorted({move.new_id for move in moves if move.first_pose <= pose}.difference(ids))
+        return ids
+
+    def is_contested(self, robot: int, pose: int) -> bool:
+        """Whether those two numbers may name a pose of more than one drive."""
+        return robot in self.unnamed or (robot in self.moves and len(self.ids_for(robot, pose)) > 1)
+
+    def standing(self, term: Addressed) -> StandingTerm | None:
+        """The term as it counts now, if it does.
+
+        A closure's term has passed its test against the drive that answered it, and so goes where that goes.
+        """
+        fallen = self.outcasts.intersection(term.head.absorbed)
+        if not fallen:
+            return StandingTerm(term)
+        account = term.share.account
+        peers = {robot for robot, _, _ in own_and_other_needs(account)[1]}
+        moves = {self.moved.get(name) for name in fallen}
+        if term.head.absorbed[0] in fallen or len(peers) != 1 or len(moves) > 1 or len(account.rejected):
+            return None
+        peer, move = peers.pop(), moves.pop()
+        if not move or account.needs[account.needs[:, 0] == peer, 1].min() < move.first:
+            return None
+        return StandingTerm(_following(term, peer, move), move.new_id)
+
+
+def _following(term: Addressed, peer: int, move: Move) -> Addressed:
+    account, table = term.share
+    needs, rows = account.needs.copy(), table.rows.copy()
+    needs[needs[:, 0] == peer] += move.new_id - peer, -move.shift, -move.shift
+    rows[(rows[:, 1] == Row.SEEN) & (rows[:, 2] == peer), 2] = move.new_id
+    share = term.share._replace(
+        account=account._replace(needs=merged_rows(needs, False)),
+        table=tables.added(table._replace(rows=rows)),
+    )
+    return Addressed(term.sum, term.head._replace(absorbed=term.head.absorbed[:1]), share)
