@@ -15,8 +15,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from driftmap.engines.clustered.evidence.evidence import Choice
 from driftmap.engines.clustered.evidence.raw import Item, peers_pose
+from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.wire.drives import Drives
 from driftmap.gaussian.factor import Factor, PoseKey
 from driftmap.gaussian.gate import gate
@@ -65,11 +65,11 @@ def contested_among(items: Iterable[Item], drives: Drives) -> list[Item]:
     return [item for item in items if (named := peers_pose(item)) and drives.is_contested(*named)]
 
 
-def redirected_in(choice: Choice) -> Ints:
+def redirected_in(holdings: Holdings, sides: Iterable[Side], items: Iterable[Item]) -> Ints:
     """As in `Evidence`, but in no order."""
-    sums = choice.holdings.sums
-    moved = [(item.account, item.new_peer) for item in choice.items if item.new_peer is not None]
-    moved += [(sums[x].account(side), to) for x, side in choice.sides if (to := sums[x].new_peer) is not None]
+    sums = holdings.sums
+    moved = [(item.account, item.new_peer) for item in items if item.new_peer is not None]
+    moved += [(sums[x].account(side), to) for x, side in sides if (to := sums[x].new_peer) is not None]
     rows = [(x.ranges[0, 0], seq, peer) for x, peer in moved for seq in numbers_in(x.ranges[:, 1:])]
     return np.array(rows, dtype=np.int64).reshape(-1, 3)
 

@@ -5,7 +5,7 @@ from math import inf
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import Subject
-from driftmap.engines.clustered.wire.lineage import TAG_BITS, is_authored, tag_of
+from driftmap.engines.clustered.wire.lineage import TAG_BITS, author_of, is_authored, tag_of
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.engines.clustered.wire.topics import subject_of, topic_of
 from driftmap.geometry import GROUPS
@@ -21,6 +21,7 @@ class OwnRecords:
 
     def __init__(self, robot: int, life: int) -> None:
         self._robot, self._tag, self._spans = robot, tag_of(life), Spans()
+        self.outcasts = frozenset[int]()  # What they have said is to be said again.
         self._wanted: set[Record] = set()  # This life's, while no later one of this life overlaps them.
         self._lost: set[Record] = set()  # Those of them that are no longer live.
         self._unechoed: dict[Record, float] = {}  # With when each was sent; ∞ if it has yet to be.
@@ -30,8 +31,9 @@ class OwnRecords:
 
     def publish(self, topic: int, first: int, last: int, body: bytes, least_revision: int = 0) -> Change:
         """An empty body withdraws. Nothing is sent if the live records say as much already."""
-        live = [(r.first, r.last, r.body) for r in self.overlapping(topic, first, last) if r.body]
-        if live == ([(first, last, body)] if body else []):
+        live = [record for record in self.overlapping(topic, first, last) if record.body]
+        is_said = [(x.first, x.last, x.body) for x in live] == ([(first, last, body)] if body else [])
+        if is_said and self.outcasts.isdisjoint(map(author_of, live)):
             return Change([], [])
         if not body and subject_of(topic) in _MERGED:
             first, last = self._with_withdrawn(topic, first, last)

@@ -1,11 +1,12 @@
-"""The closures that release 0.5.0 sent after a renamed drive.
+"""The closures that their owner reads with a drive's new id, though its log has the old one.
 
-Each owner then flooded which of its closures follow, and issued them with the new id. Sums may have those, so
-its engine goes on reading them that way. For all others, see `evidence/attribution.py`.
+Those are the few whose terms have followed that drive (see `wire/drives.py`), since their forces are to be
+agreed with it. Release 0.5.0 chose others. The owner floods their seqs, as it may issue them again that way.
+For all other closures, see `evidence/attribution.py`.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -40,6 +41,12 @@ class Redirects:
 
     def read_log(self, first: int, last: int) -> Sequence[Measurement]:
         return self.translated(self._read_log(first, last))
+
+    def unsaid(self, moved: Ints) -> Iterator[tuple[int, bytes]]:
+        """Spans and bodies, for its own among those rows of robot, seq and new peer."""
+        for robot, seq, peer in moved.tolist():
+            if robot == self._robot and self._peers[robot].get(seq) != peer:
+                yield REDIRECT_SPANS + seq, Redirect(peer, [seq]).to_bytes()
 
     def take_unheeded(self, logged: int) -> list[ToPeer]:
         """Its own that the engine may have begun on under the old id."""

@@ -10,7 +10,7 @@ A robot that has paused floods its newest mark only once it is done. Until then 
 from collections.abc import Iterator, Mapping
 from struct import Struct
 
-from driftmap.engines.clustered.wire.lineage import CHAPTERS, MILESTONE, Chapter, Testimony, name_of
+from driftmap.engines.clustered.wire.lineage import CHAPTERS, MILESTONE, Chapter, Testimony, testimony_on
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
 from driftmap.engines.clustered.wire.topics import LINEAGE_TOPIC, STATE_TOPIC
 from driftmap.model.messages import Change, Letter
@@ -62,7 +62,6 @@ class Witness:
                 later = [mark for mark in known if mark[0] > first.inherited]
                 common = [mark for mark in later if not mark[0] % MILESTONE]
                 for seq, checksum in sorted({*later[:1], *common[:1]}):
-                    span = ~name_of(robot, first.parent + seq)
                     note = self._marks.note(prefix + _MARK.pack(seq, checksum))
                     state = note if note and note != _FLOODED else b""
-                    yield span, Testimony(robot, first.parent, (seq, checksum), state).to_bytes()
+                    yield testimony_on(robot, first.parent, (seq, checksum), state)

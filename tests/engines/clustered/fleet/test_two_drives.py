@@ -1,0 +1,128 @@
+"""Two vehicles drive under the id 0, with the same pose ids and times. Robot 3 makes closures to both."""
+
+import numpy as np
+import pytest
+
+from driftmap.model.measurements import Closure, PosePrior, Start
+from driftmap.model.source import FaultEvent
+from tests.engines.clustered.fleet.table import Logs, Table, renumbered
+from tests.engines.clustered.fleet.test_mishaps import closure
+from tests.engines.clustered.fleet.test_new_disks import KINDS, drive, later
+
+OWNER, SECOND, SPARE = 3, 7, 8
+STARTS_M = {0: 0.0, SECOND: 6.0, OWNER: 3.0}  # All drive 0.1 m a pose.
+
+
+@pytest.fixture(autouse=True)
+def new_ids_are_unused(monkeypatch):
+    monkeypatch.setattr(Logs, "faults", lambda _: [FaultEvent(0.0, x, "kill") for x in (SECOND, SPARE)])
+
+
+def closure_to(vehicle, pose):
+    own_pose = pose + round(10 * (STARTS_M[vehicle] - STARTS_M[OWNER]))
+    return closure(own_pose, 0, pose, [0.0, 0.0, 0.0], t=10.0)
+
+
+def mixed_up(meant, kind="summed", has_priors=True):
+    """The owner drives beside the second vehicle, and robot 1 beside the first. `meant` is by pose."""
+    logs = {x: drive(200, x + 1, start_m, **KINDS[kind]) for x, start_m in STARTS_M.items()}
+    if not has_priors:
+        start = Start(seq=0, t=0.0, pose=0)
+        logs = {x: [start if isinstance(m, PosePrior) else m for m in log] for x, log in logs.items()}
+    logs[OWNER] = renumbered([*logs[OWNER], *(closure_to(x, pose) for pose, x in meant.items())])
+    table = Table(logs | {1: drive(20, 2, **KINDS[kind]), SPARE: []})
+    table.partition([OWNER, SECOND])
+    table.run_for(1.5)
+    table.misnamed[SECOND] = 0
+    table.wipe(SECOND)
+    table.restart(SECOND)
+    return table.rest()
+
+
+def renamed(table, host, new_id, first=None):
+    table.rename(host, new_id, first)
+    table.logs[host], table.logs[new_id] = [], table.logs[host]
+    table.restart(new_id)
+    table.run_for(10.0)
+
+
+def peers_of(table):
+    """By the pose that it names: the id under which each closure is in use, by every robot's evidence."""
+    found = []
+    for evidence in (table.snapshot(robot).evidence for robot in table.up):
+        new_ids = {seq: new_id for _, seq, new_id in evidence.redirected.tolist()}
+        used = {seq for first, last in evidence.included[OWNER].tolist() for seq in range(first, last + 1)}
+        used -= {seq for robot, seq in evidence.rejected.tolist() if robot == OWNER}
+        closures = (m for m in table.logs[OWNER] if isinstance(m, Closure) and m.seq in used)
+        found.append({m.peer_pose: new_ids.get(m.seq, 0) for m in closures})
+    assert found == found[:1] * len(found)
+    return found[0]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("which", ["second", "first", "both"])
+def test_each_closure_goes_to_the_drive_that_it_fits_whichever_is_renamed(which, kind):
+    vehicles = np.random.default_rng(len(which + kind)).permutation([0, SECOND] * 3).tolist()
+    meant = dict(zip(range(40, 160, 20), vehicles, strict=True))
+    table, ids = mixed_up(meant, kind), {0: 0, SECOND: 0}
+    table.heal()
+    table.run_for(15.0)
+    if which != "second":
+        renamed(table, 0, SPARE)
+        ids[0] = SPARE
+    if which == "first":
+        table.logs[0], table.logs[SECOND] = table.logs[SECOND], []
+        table.kill(SECOND)
+        table.hosts[0].dead = False
+        table.restore(0, table.backup(SECOND))
+        table.restart(0)
+        table.run_for(5.0)  # It had left the radio, so it learns only now that the id is free.
+        table.reboot(0)
+    else:
+        renamed(table, SECOND, SECOND)
+        ids[SECOND] = SECOND
+    for _ in "as it was", "posted again":
+        table.rest().assert_exact()
+        assert peers_of(table) == {pose: ids[vehicle] for pose, vehicle in meant.items()}
+        table.wipe(OWNER)
+        table.restart(OWNER)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_dead_owners_path_and_closures_outlast_the_rename(kind):
+    meant = dict.fromkeys(range(40, 160, 40), SECOND)
+    table = mixed_up(meant, kind)
+    assert bool(table.total("closures_promoted")) == (kind == "raw")
+    table.destroy(OWNER)
+    renamed(table, SECOND, SECOND, 0)
+    table.heal()
+    for _ in range(2):
+        table.rest().assert_exact()
+        assert peers_of(table) == meant
+        table.reboot(SECOND)
+
+
+def test_where_nothing_tells_the_drives_apart_a_closure_stays_out_and_is_listed():
+    """Both go straight on at one speed, with no tags or priors. So either's closures are the same bytes."""
+    table = mixed_up(dict.fromkeys((40, 80, 120), SECOND), "raw", has_priors=False)
+    renamed(table, SECOND, SECOND, 0)
+    table.heal()
+    assert peers_of(table.rest()) == {}
+    last = len(table.logs[OWNER]) - 1
+    assert all(table.status(robot).left_out == [(OWNER, last - 2, last)] for robot in table.up)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_end_of_a_backup_that_only_the_new_drives_life_shared_stays_in_the_map(kind):
+    backup = renumbered([*drive(100, 1, **KINDS[kind]), closure(90, 1, 60, [0.0, 0.0, 0.0], t=5.0)])
+    new = later(drive(100, 5, 12.0, **KINDS[kind]), 10.0, 1000)
+    table = Table({0: backup, 1: drive(100, 2, 3.0), SECOND: [], SPARE: []})
+    table.run_until(5.1)
+    table.kill(0)
+    assert table.acknowledged[0] == len(backup) - 1 and table.included(1).get(0) != [[0, len(backup) - 1]]
+    table.give(0, new)
+    table.restart(0)
+    table.rest().rename(0, SECOND, len(backup))
+    table.logs |= {0: backup, SECOND: new}
+    table.restart(SECOND)
+    table.rest().assert_exact()

@@ -1,0 +1,118 @@
+"""A second vehicle is started under the id of robot 0, which is running. It should have had the id 7."""
+
+import pytest
+
+from driftmap.model.errors import InputError
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_new_disks import NEW_ID, drive, later, new_id_is_unused  # noqa: F401
+
+STRANGER = 3
+
+
+def apart(newcomer_s=12.0, clock_s=0.0, has_company=True, poses=100):
+    """Robots 0 and 1 drive from 6 s on. The newcomer begins at that time, out of their range."""
+    logs = {0: later(drive(150, 1), 6.0), 1: later(drive(100, 2, 10.0), 6.0), STRANGER: []}
+    table = Table(logs | {NEW_ID: later(drive(poses, 5, 30.0), newcomer_s) if poses else []})
+    table.run_for(0.01)
+    table.partition([STRANGER, NEW_ID] if has_company else [NEW_ID])
+    table.misnamed[NEW_ID] = 0
+    table.jump_clock(NEW_ID, clock_s)
+    for robot in STRANGER, NEW_ID:
+        table.wipe(robot)
+        table.restart(robot)
+    table.run_until(25.0)
+    return table
+
+
+def meet(table, how):
+    table.heal()
+    if how == "by a courier":
+        table.isolate(NEW_ID)
+    elif how == "from afar":
+        for robot in 0, 1:
+            table.cut(robot, NEW_ID)
+            table.cut(NEW_ID, robot)
+        table.cut(0, STRANGER)
+        table.cut(STRANGER, 0)
+    table.run_for(20.0)
+
+
+def assert_nobody_has_noticed(table):
+    table.give(0, later(drive(60, 6, 12.0), table.now_s, 1000))
+    table.run_for(25.0)
+    whole = {robot: [[0, len(table.logs[robot]) - 1]] for robot in (0, 1)}
+    for robot in 0, 1, STRANGER:
+        assert table.status(robot).settled, table.status(robot).reason
+        assert table.included(robot) == whole
+
+
+def assert_a_new_id_mends_it(table, first=None):
+    table.rename(NEW_ID, NEW_ID, first)
+    table.heal()
+    table.restart(NEW_ID)
+    table.rest().assert_exact()
+
+
+@pytest.mark.parametrize(
+    ("how", "trouble"),
+    [
+        ("by a courier", {}),
+        ("by a courier", {"clock_s": 1e8}),
+        ("from afar", {}),
+        ("side by side", {}),
+        ("side by side", {"poses": 0}),
+        ("side by side", {"has_company": False, "newcomer_s": 0.0}),
+        ("from afar", {"has_company": False, "clock_s": -1e9}),
+    ],
+    ids=str,
+)
+def test_the_running_vehicle_keeps_its_id_and_the_newcomer_is_told_what_to_do(how, trouble):
+    meet(table := apart(**trouble), how)
+    assert_nobody_has_noticed(table)
+    has_heard = how != "by a courier"
+    assert ("driftmap rename" in table.status(NEW_ID).reason) == has_heard
+    assert_a_new_id_mends_it(table, None if has_heard else 0)
+
+
+def cloned(table):
+    """The newcomer gets a copy of robot 0's disk, and a new drive. Returns the length of the copy."""
+    kept = table.acknowledged[0] + 1
+    table.logs[NEW_ID] = renumbered([*table.logs[0][:kept], *later(drive(60, 5, 30.0), table.now_s, 5000)])
+    table.restore(NEW_ID, table.backup(0))
+    return kept
+
+
+def test_nor_does_a_copy_of_its_disk_displace_a_vehicle_that_is_parked():
+    table = apart(poses=0)
+    kept = cloned(table)
+    table.restart(NEW_ID)
+    table.run_for(15.0)
+    meet(table, "side by side")
+    assert_nobody_has_noticed(table)
+    table.logs[NEW_ID] = renumbered(table.logs[NEW_ID][kept:])
+    assert_a_new_id_mends_it(table)
+
+
+def test_a_copy_cannot_take_along_the_life_that_the_running_vehicle_rests_on():
+    table = apart(poses=0, has_company=False)
+    table.kill(0)
+    kept = cloned(table)
+    table.restart(0)
+    assert_nobody_has_noticed(table)
+    table.restart(NEW_ID)
+    meet(table, "from afar")
+    with pytest.raises(InputError, match=f"--from {kept} or later"):
+        table.rename(NEW_ID, NEW_ID, 0)
+
+
+def test_a_vehicle_that_a_wrong_clock_has_displaced_gets_its_id_back():
+    """To it, that is just as if it were the second drive, among strangers."""
+    meet(table := apart(clock_s=-1e9), "by a courier")
+    table.rename(NEW_ID, NEW_ID, 0)
+    table.heal()
+    table.restart(NEW_ID)
+    table.run_for(15.0)
+    assert table.included(1)[0] == [[0, len(table.logs[0]) - 1]]
+    assert "Restart it" in table.status(0).reason
+    table.reboot(0)
+    table.rest().assert_exact()
