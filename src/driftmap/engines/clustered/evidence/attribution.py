@@ -15,9 +15,12 @@ from itertools import pairwise
 
 import numpy as np
 
+from driftmap.engines.clustered.evidence.evidence import Choice
 from driftmap.engines.clustered.evidence.raw import Item, peers_pose
+from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.wire.drives import Drives
+from driftmap.engines.clustered.wire.sums import Account
 from driftmap.gaussian.factor import Factor, PoseKey
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
@@ -65,12 +68,35 @@ def contested_among(items: Iterable[Item], drives: Drives) -> list[Item]:
     return [item for item in items if (named := peers_pose(item)) and drives.is_contested(*named)]
 
 
+def on_appeal(decided: Mapping[Item, Item | None], choice: Choice) -> dict[Item, Item | None]:
+    """What stands for those that the choice has as rejected. They cover nothing more."""
+    accounts = [choice.holdings.sums[name].account(side) for name, side in choice.sides]
+    rejected = Coverage.of_all([x.rejected for x in (*accounts, *(item.account for item in choice.items))])
+    upheld: dict[Item, Item | None] = {}
+    for item, read in (pair for pair in decided.items() if rejected.has_all(pair[0].rows)):
+        upheld[item] = None
+        if read and read.new_peer is not None:
+            upheld[item] = replace(
+                Item.of(item.owner, None, Account.empty(), read.claims), new_peer=read.new_peer
+            )
+    return upheld
+
+
+def overruled(choice: Choice, belief: Belief) -> Ints:
+    """Rows of robot, first seq and last seq: the rejections that the belief has set aside."""
+    appeals = (item.claims[0] for item in choice.items if item.new_peer is not None and not item.size)
+    used = (claim.name for claim in appeals if claim not in belief.rejected and claim not in belief.waiting)
+    return np.array(sorted({(robot, seq, seq) for robot, _, seq, _ in used}), dtype=np.int64).reshape(-1, 3)
+
+
 def redirected_in(holdings: Holdings, sides: Iterable[Side], items: Iterable[Item]) -> Ints:
     """As in `Evidence`, but in no order."""
     sums = holdings.sums
-    moved = [(item.account, item.new_peer) for item in items if item.new_peer is not None]
+    items = [item for item in items if item.new_peer is not None]
+    moved = [(item.account, item.new_peer) for item in items if item.shape]
     moved += [(sums[x].account(side), to) for x, side in sides if (to := sums[x].new_peer) is not None]
     rows = [(x.ranges[0, 0], seq, peer) for x, peer in moved for seq in numbers_in(x.ranges[:, 1:])]
+    rows += [(item.owner, item.claims[0].name[2], item.new_peer) for item in items if not item.shape]
     return np.array(rows, dtype=np.int64).reshape(-1, 3)
 
 
