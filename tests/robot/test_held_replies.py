@@ -2,6 +2,7 @@
 
 import threading
 import time
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -17,6 +18,10 @@ def holder():
     asked, running = threading.Semaphore(0), threading.Event()
 
     class Holder(BaseHTTPRequestHandler):
+        def handle(self):
+            with suppress(ConnectionError):  # The client has given up.
+                super().handle()
+
         def do_HEAD(self):
             running.wait()
             self.send_response(200)
