@@ -1,0 +1,12 @@
+# `/v1/robots` gives an old pose, off the batch, if a path outruns its report
+
+**Found by** a tester, a model. **It is open.**
+
+**How it showed.** On real processes, with no fault. A vehicle drives for 44 s at 1.5 m/s among tags 8 m apart, sights each in 30% of its poses, and stops. Its steps state 5 mm and 1 mrad.
+Its contact with a parked peer ends after the datagram that brings its last path, and it does not come back. The peer says "settled" and uses the path up to pose 439.
+But `/v1/robots` gives pose 300, at 27 mm and 1.9 mrad from the batch of that evidence. Another seed gave 13 mm, and a third stayed within the limits. If the contact lasts, it gives pose 439 within 1.1 mm.
+
+**Cause.** A report rides in the robot's state, which travels apart from the terms and may come later. `located` works a report out from the path up to its pose, so it knows nothing of
+later sightings, which move that pose in the batch. `last_poses` gives it however much later path the belief uses.
+
+**Test.** `test_a_peers_last_pose_is_at_the_batch_if_the_contact_ends_just_after_its_last_path` in `tests/engines/clustered/fleet/test_recorded_finds.py`.
