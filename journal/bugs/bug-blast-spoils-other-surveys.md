@@ -1,0 +1,8 @@
+# A blast moves a scenario's wrong survey to another tag
+
+**Found by** a tester, a model. A drawn tunnel with `outliers.wrong_surveys` = 1 grows from 300 to 360 m. Two old tags' surveys change by over 2 m, so
+the two days together have two wrong surveys, each with a true rival.
+
+**Cause.** `Tags._spoil_surveys` draws from a permutation of all surveyed tags, and not by id as their other errors are drawn.
+
+**Open.** `test_a_longer_tunnel_changes_no_old_survey` shows it, as an expected failure.

@@ -1,0 +1,9 @@
+# A robot acknowledges posts into a log that has been deleted
+
+**Found by** a tester, a model. A running robot's folder is replaced by a copy of itself. Ten seconds later it acknowledges 409 more measurements, and
+says "settled". After a clean restart they are gone, and nothing says so. If only `log.sqlite-wal` is deleted, it also goes on acknowledging, and a
+kill loses all that was in that file.
+
+**Cause.** `SqliteDisk.sync` never checks that its open files still have their names.
+
+**Open.** `test_a_robot_whose_folder_has_been_replaced_acknowledges_nothing_more` shows it, as an expected failure.

@@ -1,0 +1,30 @@
+"""Of two drives under one id, the manual lets either be renamed."""
+
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_mishaps import closure
+from tests.engines.clustered.fleet.test_new_disks import NEW_ID, drive, later, new_id_is_unused  # noqa: F401
+
+
+def test_closures_to_the_second_drive_stay_with_it():
+    table = Table({0: (first := drive(100, 1, 60.0)), 1: [], NEW_ID: []})
+    table.isolate(0)
+    disk = table.rest().backup(0)
+    table.wipe(0)
+    table.logs[0] = renumbered(later(drive(200, 2), table.now_s))
+    table.hosts[0].feed.rewind(-1)
+    table.restart(0)
+    table.heal()
+    table.give(1, later(drive(200, 3), table.now_s))
+    table.give(1, [closure(pose, 0, pose, [0, 0, 0], t=table.logs[1][-1].t) for pose in (1, 100, 199)])
+    table.rest().assert_exact()
+    table.kill(0)
+    second = table.backup(0)
+    table.restore(0, disk)
+    table.logs[NEW_ID] = first
+    table.rename(0, NEW_ID, 0)
+    table.restore(0, second)
+    for robot in NEW_ID, 0:
+        table.restart(robot)
+        table.run_for(15.0)
+    assert not len(table.snapshot(1).evidence.redirected), "closures to the second drive follow the first"
+    table.rest().assert_exact()
