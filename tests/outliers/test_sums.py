@@ -281,6 +281,14 @@ def test_no_numbers_in_a_sum_give_an_error_or_a_nan(group, part, size):
     assert np.isfinite(tags.means).all() and np.isfinite(tags.covariances).all()
 
 
+def test_a_solve_that_only_damping_has_stopped_has_not_converged(group):
+    """A full step would still move the map by kilometres."""
+    mine, route, sums = tunnel(group)
+    nonsense = mine.rng.normal(size=len(sums[1].table.nominal)) * 1e3
+    sums[1] = replace(sums[1], table=replace(sums[1].table, nominal=nonsense))
+    assert not belief_of(group, [*sums, mine.conditional((0, 0), route[0]), *mine.surveys(56)]).converged
+
+
 def test_a_closure_that_passes_only_a_wide_gate_needs_no_cold_selection(group):
     mine = Mine.straight(group, 1200)
     route = mine.end_to_end()

@@ -15,7 +15,7 @@ from collections import deque
 import numpy as np
 from scipy.linalg import qr
 
-from driftmap.gaussian import cholesky, motion
+from driftmap.gaussian import cholesky, effort, motion
 from driftmap.gaussian.assembly import Plan, analyse, assemble
 from driftmap.gaussian.covariance import Covariance
 from driftmap.gaussian.kernel import kernel
@@ -29,7 +29,9 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 TOLERANCE_M = 5e-6  # The longest way, in metres or radians, that all the steps to come aren't worth.
 ROUGH_M = 0.05  # A solve to no better than this does without the higher orders.
+AT_REST_M = 1e-3  # Where no step goes downhill, a longer full step than this shows that it is only stuck.
 MAX_STEPS = 100
+SOLVE_EFFORT = 20  # In steps: what it takes to set a solve up, and to test claims by it.
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
 DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
@@ -56,6 +58,7 @@ def solve(
 
     The result never costs more than the start. Raises `UnsoundClaimError` if there is no least cost.
     """
+    effort.spend(SOLVE_EFFORT)
     lineariser = Lineariser(problem, inside, frames)
     values, free = np.array(values, dtype=float), _free(problem, values, frames)
     if lineariser.verticals:
@@ -112,11 +115,18 @@ class _Search:
         return Solution(self.lineariser, self.point, self.jacobian, self.sigma, converged, lost)
 
     def descend(self, tolerance_m: float) -> bool:
-        """Moves the point, like the two kinds of steps. Each returns whether it has converged."""
+        """Moves the point, like the two kinds of steps. Returns whether it has converged."""
         while self.steps_left > 0:
-            if self.full_steps(tolerance_m) or self.damped_steps(tolerance_m):
+            if self.full_steps(tolerance_m):
                 return True
+            if self.damped_steps(tolerance_m):
+                return self.is_rough or self.is_at_rest(max(tolerance_m, AT_REST_M))
         return False
+
+    def is_at_rest(self, within_m: float) -> bool:
+        """Enough damping makes any step short, so it goes by a full one."""
+        self.factorise(self.point)
+        return _size(self.step(self.point)) <= within_m
 
     def moved(self, point: Linearisation, step: Floats) -> Linearisation:
         group, values, count = self.problem.group, point.values.copy(), self.problem.pose_count
@@ -124,6 +134,7 @@ class _Search:
         values[self.poses] = motion.moved(poses, motion.rotations_of(poses), step[self.poses], 1.0)
         values[count:, : group.dim] += step[count:, : group.dim]
         self.steps_left -= 1
+        effort.spend(group.dof // 3)
         return self.lineariser.at(values, self.higher_orders)
 
     def factorise(
@@ -191,7 +202,7 @@ class _Search:
         return point.cost <= self.point.cost + 1e-5 + 1e-10 * abs(self.point.cost)
 
     def damped_steps(self, tolerance_m: float) -> bool:
-        """Goes strictly downhill. It has converged if not even the shortest step does."""
+        """Goes strictly downhill. Returns whether not even the shortest step does."""
         has_ranges = len(self.problem.polar_ends) > 0
         for _ in range(DAMPED_STEPS):
             while self.steps_left > 0:

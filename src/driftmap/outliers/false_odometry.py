@@ -10,6 +10,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from driftmap.gaussian import effort
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
@@ -32,6 +33,8 @@ def select_despite_odometry(problem: Problem) -> Selection:
     is_close: dict[bytes, bool] = {}  # By the stretches of a rival that has lost.
     for _ in range(_MOST_TRIES):
         if not (rival := next((x for x in best.rivals if x.cut.tobytes() not in is_close), None)):
+            break
+        if not effort.may_try("stretches"):
             break
         cut = set(rival.cut.tolist())
         claims = [replace(x, is_broken=True) if at in cut else x for at, x in enumerate(problem.claims)]

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.gaussian import effort
 from driftmap.gaussian.factor import MINE, Claim, Kind, PoseKey
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
@@ -105,6 +106,7 @@ def _laid_out(group: Group, frames: Ints, ids: Ints, values: Floats) -> Floats:
         points = local[0] + np.ptp(local[is_first], axis=0).max() * rng.normal(size=(len(counts), group.dim))
         points[hinge[is_first]] = local[is_first]
         for _ in range(_MOST_ROUNDS):
+            effort.spend(1)
             placed = group.from_local(fitted_in_groups(group, frame, points[hinge], local)[1][frame], local)
             before, points = points, np.column_stack([np.bincount(hinge, x) for x in placed.T]) / counts
             points[hinge[is_first]] = local[is_first]

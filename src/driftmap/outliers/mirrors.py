@@ -11,6 +11,7 @@ from itertools import combinations
 
 import numpy as np
 
+from driftmap.gaussian import effort
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import ints
@@ -76,6 +77,8 @@ class _Sides:
         solves = min(_MOST_WORK // (len(self._problem.claims) + self._problem.node_count), _MOST_SOLVES)
         minima = [(_chi2(self._best), self._best.inliers.values[nodes, : self._dim])]
         for _, some in zip(range(solves), self._flips(nodes, excess), strict=False):
+            if not effort.may_try("mirror images"):
+                break
             if trial := self._flipped(some):
                 minima.append((_chi2(trial), trial.inliers.values[nodes, : self._dim]))
                 if len(some) == 1 and self._is_apart(some[0], trial.inliers.values[some[0], : self._dim]):
@@ -101,11 +104,13 @@ class _Sides:
         listed, values = {node for node, *_ in self._best.elsewhere}, self._best.inliers.values
         if not (unsure := [node for node in wall.values() if node in listed and node in self._ends]):
             return
-        nodes, minima = np.array([*wall.items()]), []
+        nodes, minima = np.array([*wall.items()]), list[Selection | None]()
         places = np.stack([values[nodes, : self._dim]] * 2, axis=2)
         for node in (*wall, *unsure):
             places[nodes == node, 1] = self._mirrored([node])
         for points in _congruent(places):
+            if minima and not effort.may_try("mirror images"):
+                break
             (start := values.copy())[nodes, : self._dim] = points
             minima.append(self._linked(start, axles, [wall]))
         if not (linkage := min(minima, key=_chi2)):

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.gaussian import effort
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.solution import Solution
@@ -23,6 +24,7 @@ from driftmap.outliers.structure.trilateration import APART_M, RIVAL_ALARM, is_r
 _STRETCH_M = 40.0  # Odometry alone keeps so much path in shape.
 _MOST_STRETCHES, _MOST_SIGHTINGS, _FEW_SIGHTINGS = 3, 80, 20
 _STARTS, _STEPS, _LAST_STEPS, _LONGEST_TURN_RAD = 64, 20, 5, 0.5
+_SEARCH_EFFORT = 200  # From all those starts, in a solver's steps.
 
 
 class _Seen(NamedTuple):
@@ -78,6 +80,8 @@ def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:
     backbone, group = state.backbone, state.backbone.given.group
     if not (backbone.ends.sigma_m[backbone.candidates.end[surveys]] > APART_M).any():
         return None
+    if not effort.may_try("placings"):
+        return None
     own = spread(surveys, _MOST_SIGHTINGS)
     seen = _seen(state, own, scale)
     errors = state.samples[backbone.candidates.far[own], : group.dim].reshape(seen.points.size, -1)
@@ -107,6 +111,8 @@ def _by_sightings(state: State, seen: Ints, scale: float) -> Join | None:
     stretches = np.split(seen, 1 + np.flatnonzero(np.diff(np.append(0.0, steps_m.cumsum()) // _STRETCH_M)))
     stretches.sort(key=lambda own: -len(np.unique(candidates.far[own])))
     for own in stretches[:_MOST_STRETCHES]:
+        if not effort.may_try("placings"):
+            break
         own = spread(own[np.argsort(candidates.far[own], kind="stable")], _MOST_SIGHTINGS)
         sights = _seen(state, own, scale)
         around = sights.poses[:, :dim].mean(axis=0), float(np.abs(sights.stated[:, 0]).mean() / 2)
@@ -134,6 +140,7 @@ def _motion(
     group: Group, seen: _Seen, residual: Residual, middle: Floats, within_m: float
 ) -> tuple[Floats, Ints, bool]:
     """What best takes the points to where the poses see them, who agrees, and whether nothing else does."""
+    effort.spend(_SEARCH_EFFORT)
     dim, centre = group.dim, seen.points.mean(axis=0)
     rng, starts = np.random.default_rng(0), np.zeros((_STARTS, group.dof))
     starts[:, dim:] = rng.uniform(-np.pi, np.pi, (_STARTS, group.dof - dim))

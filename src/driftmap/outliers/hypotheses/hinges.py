@@ -10,6 +10,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from driftmap.gaussian import effort
 from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.tables import NOWHERE
@@ -31,7 +32,9 @@ def with_ties(problem: Problem, select: Callable[[Problem], Verdicts]) -> Verdic
     hinges, solution = _Hinges(selection), selection.solution
     losers = {claim: nodes for claim in out if len(nodes := hinges.around(claim))}
     anchors = hinges.unchecked(np.concatenate([*losers.values()])).tolist() if losers else []
-    for at in anchors[:_MOST_TRIES]:
+    for tries, at in enumerate(anchors):
+        if not effort.may_try("anchors", is_within_bound=tries < _MOST_TRIES):
+            break
         anchor = solution.problem.claims[at]
         other = select(Problem(problem.group, [x for x in problem.claims if x.name != anchor.name]))
         still = _rejected(problem, other)

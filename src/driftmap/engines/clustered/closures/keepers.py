@@ -24,6 +24,7 @@ from driftmap.engines.clustered.closures.post import Post, Topic
 from driftmap.engines.clustered.contract import Believed
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Copy, Reply, Restated, Says
+from driftmap.gaussian import regular
 from driftmap.geometry import Group
 from driftmap.system.history import HISTORY, Appender, History
 
@@ -111,7 +112,7 @@ def as_heard(group: Group, rows: Rows) -> Iterator[Restated]:
     heard, noise = matrices_of(rows, Matrix.HEARD), matrices_of(rows, Matrix.NOISE)
     variances, axes = np.linalg.eigh(heard @ heard.mT - noise @ noise.mT)
     spreads = axes * np.maximum(variances, _LEAST_VARIANCE)[:, None] @ axes.mT
-    roots = letters.rounded_root(group, np.linalg.cholesky(spreads))
+    roots = letters.rounded_root(group, regular.cholesky(spreads))
     parts = rows, vectors_of(rows, Vector.HEARD), roots, vectors_of(rows, Vector.GAP)
     for row, shift, root, gap in zip(*parts, strict=True):
         said = int(row["seq"]), int(row["heard_version"]), shift, root

@@ -21,6 +21,7 @@ from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.wire.drives import Drives
 from driftmap.engines.clustered.wire.sums import Account
+from driftmap.gaussian import regular
 from driftmap.gaussian.factor import Factor, PoseKey
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
@@ -179,11 +180,11 @@ def _agree(group: Group, one: Factor, other: Factor, belief: Belief) -> bool:
 
 
 def _passes(residual: Floats, covariance: Floats, belief: Belief) -> bool:
-    return bool(residual @ np.linalg.solve(covariance, residual) <= gate(len(residual)) * belief.inflation)
+    return bool(residual @ regular.solve(covariance, residual) <= gate(len(residual)) * belief.inflation)
 
 
 def _noise(factor: Factor) -> Floats:
-    return np.linalg.inv(factor.root.T @ factor.root)
+    return regular.inverse(factor.root.T @ factor.root)
 
 
 def _ends(factor: Factor) -> tuple[PoseKey, PoseKey]:

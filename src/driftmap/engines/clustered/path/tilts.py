@@ -18,6 +18,7 @@ from driftmap.engines.clustered.path.candidate import Screened, is_lost
 from driftmap.engines.clustered.path.issued import NONE, Issued, among, united
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.view import PathView
+from driftmap.gaussian import regular
 from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import within
@@ -119,7 +120,7 @@ def up_by_prior(store: Store, chain: Chain) -> tuple[Floats, float] | None:
         return None
     group, root = store.group, noise_roots([prior], store.group.dof)[0]
     up = group.rotation(group.normalised(np.array(prior.value)))[2]
-    sigma = float(np.linalg.norm(np.cross(up, np.eye(3)) @ np.linalg.inv(root)[3:], ord=2))
+    sigma = float(np.linalg.norm(np.cross(up, np.eye(3)) @ regular.inverse(root)[3:], ord=2))
     return (up, sigma**2) if sigma < 1 else None
 
 

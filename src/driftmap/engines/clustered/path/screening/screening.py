@@ -31,6 +31,7 @@ _LONE_ALARM = 1e-11  # For one sighting, whose loss costs little. It may be of a
 SHORTEST_TRACK = 3  # The fewest sightings that vouch for each other.
 _AMBIGUITY = 1e-3  # The odds against an explanation at which it no longer rivals the best.
 _FEW_RIVALS = 8  # Of more steps than this, none is likelier to be false than a tag is to have moved.
+_MOST_SUSPECTS = 12  # Tracks. Most pieces have no more.
 _LEAP, _LEAP_STEPS = 3.0, 10  # How many times further from the mean of so many steps than any of those is.
 _LEAST_LEAP_M = 0.25
 _RELEASED = 1e-3  # The root of the information that a released step keeps.
@@ -202,9 +203,9 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         tag, moved, tag_scale = min([_by_tag(fit), *_by_jumps(chain)], key=itemgetter(0))
         step, steps, step_scale = _by_step(fit, open_steps, moved)
         if step < tag + _margin(chain):
-            tag, moved, tag_scale = min((tag, moved, tag_scale), _by_gap(chain, steps), key=itemgetter(0))
+            tag, moved, tag_scale = min((tag, moved, tag_scale), _by_gap(fit, steps), key=itemgetter(0))
         least = min(rest, step, tag)
-        stretch, places = _by_stretch(chain, open_steps, misfit, least) if least < rest else (np.inf, NONE)
+        stretch, places = _by_stretch(fit, open_steps, misfit, least) if least < rest else (np.inf, NONE)
         if not is_calibrated and (calibrated := _calibrated(fit, min(least, stretch))):
             chain, is_calibrated = calibrated, True
             continue
@@ -224,7 +225,7 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
                 return Findings(false)
             false = np.append(false, chain.sightings.seqs[out])
             chain, open_sightings = chain.keeping(~out), open_sightings[~out]
-        elif len(seqs := _restless(chain, min(step, tag))):
+        elif len(seqs := _restless(fit, min(step, tag))):
             return Findings(false, restless=seqs)
         elif is_step:
             # The steps before it may be as much to blame, but issued.
@@ -236,12 +237,13 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
             return Findings(false, moved=moved)
 
 
-def _by_stretch(chain: Chain, open_steps: Bools, misfit: float, least: float) -> tuple[float, Ints]:
+def _by_stretch(fit: Fit, open_steps: Bools, misfit: float, least: float) -> tuple[float, Ints]:
     """The χ² with a stretch of steps released, and their places, if no one step or tag leaves as little.
 
     One tag on a vehicle fits as well, but wouldn't set off just as the odometry changes. Nor is it a stretch
     if only its two ends are at fault.
     """
+    chain = fit.chain
     if not (found := outage(chain, open_steps, lambda other: _fitted(other)[1:])):
         return np.inf, NONE
     (first, last), scale = found.places[[0, -1]].tolist(), _fitted(released(chain, found.places))[2]
@@ -250,7 +252,7 @@ def _by_stretch(chain: Chain, open_steps: Bools, misfit: float, least: float) ->
         return np.inf, NONE
     inner = chain.part(first + 1, last)
     is_sound_within = last - first > _FEW_RIVALS and spanned(inner).all() and is_quiet(_fitted(inner)[0])
-    is_tag = not found.credit and len(_restless(chain, least))
+    is_tag = not found.credit and len(_restless(fit, least))
     return (np.inf, NONE) if is_sound_within or is_tag else (found.misfit, found.places)
 
 
@@ -274,19 +276,27 @@ def without_errors(fit: Fit) -> Fit:
     return replace(fit, chain=Sensitivity(fit).corrected(errors)).settled(pinned=True).fit
 
 
-def _restless(chain: Chain, least: float) -> Ints:
+def _restless(whole: Fit, least: float) -> Ints:
     """The track without which all is quiet, if one released step or parted track leaves that χ² too large.
 
     Otherwise a tag on a vehicle, or a stuck reading, would have the path cut at every pose.
     """
-    dim, found = chain.group.dim, []
+    chain, dim, found = whole.chain, whole.chain.group.dim, []
     if least < gate(max(chain.redundancy, 1), FALSE_ALARM):
         return NONE
-    for track, length in enumerate(chain.track_lengths.tolist()):
+    for track in _suspects(whole, np.arange(len(chain.landmarks))):
         fit, misfit, scale = _fitted(chain.keeping(chain.tracks != track))
-        if is_quiet(fit) and least - misfit > scale * gate(dim * length, FALSE_ALARM):
+        if is_quiet(fit) and least - misfit > scale * gate(
+            dim * int(chain.track_lengths[track]), FALSE_ALARM
+        ):
             found.append((misfit, track))
     return chain.sightings.seqs[chain.tracks == min(found)[1]] if found else NONE
+
+
+def _suspects(fit: Fit, tracks: Ints) -> list[int]:
+    """Those that are worth a fit each. One track among very many can't bend the fit enough to hide in it."""
+    misfits = np.bincount(fit.chain.tracks, np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf))
+    return sorted(tracks[np.argsort(-misfits[tracks], kind="stable")[:_MOST_SUSPECTS]].tolist())
 
 
 def _margin(chain: Chain) -> float:
@@ -381,14 +391,14 @@ def _by_jumps(chain: Chain) -> Iterator[tuple[float, int, float]]:
     )
 
 
-def _by_gap(chain: Chain, steps: Ints) -> tuple[float, int | None, float]:
+def _by_gap(fit: Fit, steps: Ints) -> tuple[float, int | None, float]:
     """The same for the best of the tracks that have sightings on both sides of those steps, however few.
 
     A twin's track may bend a fit so far that no residual points at it, and a step takes the blame.
     """
-    is_after = chain.seen_from > steps[0]
+    chain, is_after = fit.chain, fit.chain.seen_from > steps[0]
     spanning = np.intersect1d(chain.tracks[~is_after], chain.tracks[is_after])
-    rows = [int((is_after & (chain.tracks == track)).argmax()) for track in spanning.tolist()]
+    rows = [int((is_after & (chain.tracks == track)).argmax()) for track in _suspects(fit, spanning)]
     return min((_parted(chain, row) for row in rows), key=itemgetter(0), default=(np.inf, None, np.inf))
 
 
