@@ -32,6 +32,12 @@ one has a silence of 1.76 s at a usual 0.036 s, and now has two stretches. Anoth
 
 **What is kept.** A plain bag gives the same measurements as in 0.5.0, to the byte, so that a fleet that was fed from one can be fed again. That is why a step takes the largest drift of its messages, and not their sum.
 
+## What the next tester broke
+
+A tester, a model, then found seven faults in half an hour. Three were made by this design: a robot's own `/tf` that was relayed to the root passed for a rival's, a detector's list in the odometry's frame
+passed for planned places, and a `.bag.active` was dropped in silence. Four were left over: one detection in two frames counted twice, a reset to zero was a step, compressed messages needed the metadata,
+and an MCAP file with no footer got no advice. Each has a test now. The lesson is that every rule which leaves something out needs a test of what it must keep.
+
 ## Not done
 
 - Two publishers of one transform on one topic, as when a driver and a filter both give `odom` to `base_link`, still zigzag with no note.

@@ -6,6 +6,6 @@
 
 **Cause.** `Timeline._step` in `formats/timeline.py` knows a restart only by a step from exactly the first pose.
 
-**Fix.** A step from before the first pose is refused. So are two old steps in a row that come after the newest pose, at the path's own pace. Refusing any two old steps in a row would also refuse a second odometry that comes in batches. A restart whose `t` restarts too, at another id than the first, is just like that second odometry, and keeps its note.
+**Fix.** A step from before the first pose is refused. So are two old steps in a row that come after the newest pose, at the path's own pace. Refusing any two old steps in a row would also refuse a second odometry that comes in batches. A restart whose `t` restarts too, at another id than the first, is just like that second odometry, and keeps its note. The first version refused the tail of a second odometry that lags, and a log that begins with a later pose's prior; the next tester found both.
 
 **Test.** `tests/formats/test_silent_misreads.py::test_pose_ids_that_restart_at_another_than_the_first_are_refused`.

@@ -198,3 +198,26 @@ def test_one_late_detection_is_no_other_clock(tmp_path):
     late = Message("/tf", 4.0, "camera", "tag36h11:90", pose(1.0, 0.0, 5.0), late_s=1.5)
     log = read(write_bag(tmp_path / "a", [*Drive(0).messages(), late]))
     assert [m.t for m in log if isinstance(m, Sighting) and m.landmark == 90] == [4.0]
+
+
+def test_odometry_that_is_reset_to_zero_is_a_break(tmp_path):
+    drive = Drive(0)
+    messages = [
+        x.but(value=SPACE.between(drive.at(3.98), x.value)) if x.child == "base_link" and x.t > 3.98 else x
+        for x in drive.messages()
+    ]
+    log = read(write_bag(tmp_path / "a", messages))
+    assert count(log, Start) == 2 and worst_miss_m(log, drive) < 0.005
+
+
+@pytest.mark.parametrize("tags", ["/found", "/tf,/found"])
+@pytest.mark.parametrize("frame", ["base_link", "odom"])
+def test_a_detector_may_list_its_tags_in_another_frame_and_each_counts_once(tmp_path, frame, tags):
+    def listed(each):
+        sensor = drive.camera if frame == "base_link" else SPACE.compose(drive.at(each.t), drive.camera)
+        value = SPACE.compose(sensor, each.value)
+        return each.but(topic="/found", parent=frame, ids=(int(each.child[-1]),), value=value)
+
+    own = (drive := Drive(0)).messages()
+    log = read(write_bag(tmp_path / "a", [*own, *map(listed, filter(is_tag, own))]), tags=tags)
+    assert count(log, Sighting) == sum(map(is_tag, own)) and worst_miss_m(log, drive) < 0.005

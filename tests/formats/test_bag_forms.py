@@ -51,6 +51,12 @@ def with_its_detector_in_a_namespace(drive, other):
     return [each.but(topic="/camera/tf") if is_tag(each) else each for each in drive.messages()], {}
 
 
+def with_its_transforms_relayed(drive, other):
+    return [each.but(topic="/loader" + each.topic) for each in drive.messages() if not is_tag(each)] + [
+        each for each in drive.messages() if not each.variances
+    ], {}
+
+
 def detected_twice_and_in_bundles(drive, other):
     own = drive.messages()
     listed = [each.but(topic="/found", ids=(int(each.child[-1]),)) for each in own if is_tag(each)]
@@ -131,6 +137,7 @@ COMPANIES = (
     with_its_detector_in_a_namespace,
     detected_twice_and_in_bundles,
     with_a_driver_that_names_no_base,
+    with_its_transforms_relayed,
 )
 STORAGES = (
     as_ros1,
@@ -187,3 +194,19 @@ def test_a_detectors_type_with_no_definition_is_named(tmp_path):
     with pytest.raises(InputError, match="no definition of wall_tags/msg/FoundArray"):
         read(bag, tags="/found")
     assert read(bag) == read(write_bag(tmp_path / "plain", Drive(0).messages()))
+
+
+def test_a_part_that_its_recorder_never_finished_is_named_with_its_cure(tmp_path):
+    file = next(write_bag(tmp_path / "a", Drive(0).messages()).glob("*.mcap"))
+    file.write_bytes(file.read_bytes()[:-500])
+    with pytest.raises(InputError, match=r"a\w*\.mcap .* `mcap recover`"):
+        read(tmp_path / "a")
+    (folder := tmp_path / "b").mkdir()
+    (as_split_ros1(folder, Drive(0).messages(), None) / "loader_11.bag.active").touch()
+    with pytest.raises(InputError, match=r"loader_11\.bag\.active .* `rosbag reindex`"):
+        read(folder)
+
+
+def test_compressed_messages_need_no_metadata(tmp_path):
+    bag = write_bag(tmp_path / "a", Drive(0).messages(), "sqlite3", "message")
+    assert read(next(bag.glob("*.db3"))) == read(bag)

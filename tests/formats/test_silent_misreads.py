@@ -29,3 +29,13 @@ def test_a_sweep_reads_or_refuses_a_name_that_is_not_utf_8(tmp_path):
     words = ["sweep", path, "--robots=1", "--seeds=1", "--grid=radio.loss=0", "--out", tmp_path / "out"]
     done = subprocess.run([sys.executable, "-m", "driftmap", *words], capture_output=True, check=False)
     assert done.returncode == 2 and b"is not UTF-8" in done.stderr
+
+
+@pytest.mark.parametrize("form", ["a second odometry lags", "a later prior comes first"])
+def test_no_sound_log_is_taken_for_a_restart(tmp_path, form):
+    steps = [odometry(0, pose, pose + 1) | {"t": pose / 10} for pose in range(40)]
+    more = [prior(pose=20)] if "prior" in form else [step | {"t": step["t"] + 0.35} for step in steps]
+    log = [item | {"seq": seq} for seq, item in enumerate(sorted(more + steps, key=lambda item: item["t"]))]
+    (tmp_path / "robots").mkdir()
+    (tmp_path / "robots/0.jsonl").write_text("\n".join(map(json.dumps, log)))
+    assert len(list(open_source(tmp_path).measurements(0))) == len(log)

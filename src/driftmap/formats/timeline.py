@@ -33,8 +33,8 @@ class Timeline:
         self.path, self._robot, self._notes = path, robot, notes
         self.first_s, self.first_line, self.last_s = math.inf, 0, -math.inf
         self._first_pose, self._newest_pose, self._newest_pose_s = -1, -1, -math.inf
-        self._poses = 0
-        self._return: tuple[int, Odometry] | None = None  # The last step and its line, if its poses were old.
+        self._poses, self._old_end = 0, -1  # The second is where the last step between old poses ended.
+        self._return: tuple[int, Odometry] | None = None  # The last step and its line, if it began anew.
 
     def add(self, line: int, item: Measurement) -> None:
         if not self.first_line:
@@ -56,11 +56,13 @@ class Timeline:
         """Odometry may join two old poses, but a path that is driven again under old ids is a restart."""
         earlier, later = sorted((step.from_, step.to))
         is_old = later < self._newest_pose
-        if earlier < self._first_pose:
+        if earlier < self._first_pose < self._newest_pose:
             raise self._restart(line, step)
         if is_old and self._return and self._drives_on(self._return[1], step):
             raise self._restart(*self._return)
-        self._return = (line, step) if is_old else None
+        # Old steps that have gone on beside new ones are a second odometry, which may outlast the first.
+        self._return = (line, step) if is_old and earlier != self._old_end else None
+        self._old_end = later if is_old else self._old_end
         if is_old:
             what = "odometry joins two old poses, and counts as another measurement of them"
             self._notes.add(f"{self.path}, line {line}", what)

@@ -9,7 +9,7 @@ from driftmap.formats.bags.messages import Contents
 from driftmap.formats.bags.namespaces import of_one_robot
 from driftmap.formats.bags.odometry import Stretch, find_odometry, is_variance, stretches_of
 from driftmap.formats.bags.settings import SPACE, Note, Settings
-from driftmap.formats.bags.sightings import Seen, own_detections, sightings_of
+from driftmap.formats.bags.sightings import Seen, each_once, own_detections, sightings_of
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
@@ -82,9 +82,9 @@ def drive_of(contents: Contents, settings: Settings, note: Note) -> Drive:
     contents = of_one_robot(contents)
     fixed, base, odometry = find_odometry(contents, settings, note)
     stretches = stretches_of(odometry, settings, note)
-    body = Body(contents.transforms, base, (fixed, settings.odom_frame))
+    body = Body(contents.transforms, base, fixed, settings.odom_frame)
     detections = own_detections(contents.detections, body, note)
-    sightings = list(sightings_of(detections, body, stretches, settings, note))
+    sightings = each_once(sightings_of(detections, body, stretches, settings, note))
     if detections and not sightings:
         raise InputError(
             "no detection has a position while there is odometry. A camera that is not calibrated gives "

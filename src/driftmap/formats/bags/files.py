@@ -33,6 +33,8 @@ def write_ahead_file(file: Path) -> Path:
 
 def unlisted_parts(folder: Path) -> list[Path]:
     """The files of a split bag that no metadata lists. A recorder's names for them differ only in digits."""
+    for file in folder.glob("*.bag.active"):
+        raise InputError(f"{file.name} is unfinished; run `rosbag reindex` on it, and take off its .active")
     files = in_natural_order(filter(_is_part, folder.iterdir()))
     files = [file for file in files if not _is_replaced(file)]
     if len({re.sub(r"\d+", "0", file.name.removesuffix(".zstd")) for file in files}) > 1:

@@ -1,6 +1,6 @@
 """ROS's tree of frames: which of them are on the robot, and where."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -20,8 +20,10 @@ def is_called(frame: str, name: str) -> bool:
 class Body:
     """The frames that hang under the odometry's moving frame, or under a frame to which that is bolted."""
 
-    def __init__(self, transforms: Mapping[Stream, list[Row]], base: str, fixed: Sequence[str]) -> None:
-        self.base, self._fixed = base, [*filter(None, fixed), *_FIXED_IN_THE_WORLD]
+    def __init__(self, transforms: Mapping[Stream, list[Row]], base: str, odom: str, odom_name: str) -> None:
+        """The odometry is fixed in `odom`. Any robot's frame of that kind is called `odom_name`."""
+        self.base, self.odom = base, odom
+        self._fixed = [*filter(None, (odom, odom_name)), *_FIXED_IN_THE_WORLD]
         self._parents: dict[str, str] = {}
         self._rows: dict[str, Floats] = {}
         # A frame that is given two parents has the one that it is given more often.

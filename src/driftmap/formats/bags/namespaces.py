@@ -2,9 +2,10 @@
 
 from collections import defaultdict
 from dataclasses import replace
+from functools import cache
 from itertools import takewhile
 
-from driftmap.formats.bags.messages import Contents, Stream
+from driftmap.formats.bags.messages import POSE, STAMP, Contents, Row, Stream
 from driftmap.model.errors import InputError
 
 Namespace = tuple[str, ...]
@@ -13,7 +14,7 @@ Namespace = tuple[str, ...]
 def of_one_robot(contents: Contents) -> Contents:
     """Without each namespace that places a frame which a nearer one places too, and those beneath it.
 
-    Nearness is to the odometry's topic, and then to the tags'.
+    Nearness is to the odometry's topic, and then to the tags'. A copy of the same moves is no rival.
     """
     frames: dict[Namespace, set[str]] = defaultdict(set)
     for stream in (*contents.transforms, *contents.detections):
@@ -23,10 +24,16 @@ def of_one_robot(contents: Contents) -> Contents:
         to_tags = max((_shared(namespace, topic) for topic in contents.tag_topics), default=0)
         return -_shared(namespace, contents.odometry_topic), -to_tags, len(namespace)
 
+    @cache
+    def moves(namespace: Namespace) -> set[Row]:
+        tracks = (rows for x, rows in contents.transforms.items() if _namespace(x.topic) == namespace)
+        return {(row[STAMP], *row[POSE]) for rows in tracks for row in rows if row[POSE] != rows[0][POSE]}
+
     own: list[Namespace] = []
     others: list[Namespace] = []
     for namespace in sorted(frames, key=distance):
-        rival = next((each for each in own if frames[each] & frames[namespace]), None)
+        rivals = (each for each in own if frames[each] & frames[namespace])
+        rival = next((each for each in rivals if moves(each).isdisjoint(moves(namespace))), None)
         if any(each and namespace[: len(each)] == each for each in others):
             continue
         if rival is not None and distance(rival) == distance(namespace):

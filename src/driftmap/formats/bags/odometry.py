@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.formats.bags.frames import is_called
-from driftmap.formats.bags.messages import ORDER, TIME, VARIANCES, Contents, Stream
+from driftmap.formats.bags.messages import ORDER, POSITION, TIME, VARIANCES, Contents, Stream
 from driftmap.formats.bags.settings import Note, Settings
 from driftmap.formats.bags.tracks import Track, by_time, is_pose, longest_silence_s
 from driftmap.formats.timeline import CLOCK_JUMP_S
@@ -17,6 +17,7 @@ from driftmap.model.errors import InputError
 # Drivers state no variance as zero, and an axis that they don't measure as a huge one.
 _MOST_VARIANCE = 100.0
 _ERROR_LASTS_S = 0.1  # How long an error in a stated speed is taken to last.
+_LEAP = 5
 _USUAL_DRIFT = 0.02, 0.01  # In one second, in metres and radians.
 
 
@@ -123,17 +124,27 @@ def _unbroken(rows: Floats, is_ever_sure: bool, settings: Settings, note: Note) 
     is_lost = ~is_pose(rows) | _is_unsure(rows) & is_ever_sure
     gaps_s = np.diff(rows[:, TIME])
     is_gap = gaps_s > min(settings.longest_gap_s or longest_silence_s(rows[:, TIME]), CLOCK_JUMP_S)
-    parts = np.split(np.arange(len(rows)), 1 + np.flatnonzero(is_gap | is_lost[1:] | is_lost[:-1]))
+    if (is_reset := _resets(rows[:, POSITION]) & ~is_lost[1:]).any():
+        note("the odometry is reset to zero, so the path has a break there")
+    is_cut = is_gap | is_reset | is_lost[1:] | is_lost[:-1]
+    parts = np.split(np.arange(len(rows)), 1 + np.flatnonzero(is_cut))
     parts = [part for part in parts if len(part) > 1]
     breaks = [slice(earlier[-1], later[0]) for earlier, later in pairwise(parts)]
     if any(is_lost[each].any() for each in breaks):
         note("the odometry says that it was lost, so the path has a break there")
-    if silences_s := [gaps_s[each].max() for each in breaks if not is_lost[each].any()]:
+    if silences_s := [gaps_s[each].max() for each in breaks if is_gap[each].any()]:
         note(
             f"the odometry's stamps leap by up to {max(silences_s):,.1f} s, so the path has a break there; "
             "set longest_gap_s if it kept counting meanwhile"
         )
     return [rows[part] for part in parts]
+
+
+def _resets(positions: Floats) -> Bools:
+    """The intervals in which it leaps to its origin, much further than it moves just before."""
+    moves_m = np.linalg.norm(np.diff(positions, axis=0, prepend=positions[:1]), axis=1)
+    slack_m = np.linalg.norm(positions[1:], axis=1) + moves_m[:-1] + _USUAL_DRIFT[0]
+    return moves_m[1:] > _LEAP * slack_m
 
 
 def _is_unsure(rows: Floats) -> Bools:

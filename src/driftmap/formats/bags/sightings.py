@@ -1,7 +1,7 @@
 """The detections that the robot's own sensors made, each once, placed in the odometry's frame."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +14,7 @@ from driftmap.formats.bags.tracks import by_time
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
+_SAME_POINT_M = 1e-3  # Transforms round by less, and two cameras differ by more.
 _MOST_LATENCY_S = 1.0  # From a picture to its detection.
 
 
@@ -32,10 +33,14 @@ class Seen(NamedTuple):
 
 
 def own_detections(detections: Mapping[Stream, list[Row]], body: Body, note: Note) -> dict[Stream, Floats]:
-    """A shared `/tf` also has other robots' detections, and may have tags' planned places."""
-    if elsewhere := sorted(filter(body.is_elsewhere, {stream.parent for stream in detections})):
+    """A shared `/tf` also has other robots' detections, and may have tags' planned places.
+
+    A detector's own list has no planned places, so it may be stated in the odometry's fixed frame.
+    """
+    others = {x for x in detections if body.is_elsewhere(x.parent) and (x.child or x.parent != body.odom)}
+    if elsewhere := sorted({stream.parent for stream in others}):
         note(f"tags under {', '.join(elsewhere)} are left out, since no such frame hangs under {body.base}")
-    return {stream: np.array(rows) for stream, rows in detections.items() if stream.parent not in elsewhere}
+    return {stream: np.array(rows) for stream, rows in detections.items() if stream not in others}
 
 
 def sightings_of(
@@ -45,7 +50,7 @@ def sightings_of(
     settings: Settings,
     note: Note,
 ) -> Iterator[Seen]:
-    offsets = _offsets({stream.parent for stream in detections}, body, settings)
+    offsets = _offsets({stream.parent for stream in detections} - {body.odom}, body, settings)
     periods = dict.fromkeys(stretch.period for stretch in stretches)
     for sensor in {stream.parent for stream in detections}:
         rows = np.vstack([rows for stream, rows in detections.items() if stream.parent == sensor])
@@ -60,17 +65,37 @@ def sightings_of(
             seen = seen[(path.times_s[0] <= seen[:, TIME]) & (seen[:, TIME] <= path.times_s[-1])]
             if not len(times_s := seen[:, TIME]):
                 continue
-            if (mount := offsets.get(stream.parent)) is None:
+            if stream.parent == body.odom:
+                mount = SPACE.inverse(path.at(times_s))
+            elif stream.parent in offsets:
+                mount = offsets[stream.parent]
+            else:
                 mount = body.pose(stream.parent, times_s, period.among)
             points = SPACE.from_local(SPACE.compose(path.at(times_s), mount), seen[:, POSITION])
             if not (is_known := np.isfinite(points).all(axis=1)).all():
                 note("detections are left out where a gap in the transforms hides the sensor's pose")
             if not is_known.any():
                 continue
-            if np.ptp(points[is_known], axis=0).any() and not np.ptp(seen[:, POSITION], axis=0).any():
+            if (
+                np.ptp(points[is_known], axis=0).max() > _SAME_POINT_M
+                and not np.ptp(seen[:, POSITION], axis=0).any()
+            ):
                 note(f"tag {stream.tags[0]} is left out, since it moves exactly as {stream.parent} does")
             else:
                 yield Seen(stream, number, seen[is_known], points[is_known])
+
+
+def each_once(sightings: Iterable[Seen]) -> list[Seen]:
+    """Without those that another topic has too, stated in another frame."""
+    kept: dict[tuple[int, ...], list[Seen]] = defaultdict(list)
+    for seen in sightings:
+        is_new = np.ones(len(seen.rows), dtype=np.bool_)
+        for other in (each for each in kept[seen.stream.tags] if each.stream.topic != seen.stream.topic):
+            _, ours, theirs = np.intersect1d(seen.rows[:, STAMP], other.rows[:, STAMP], return_indices=True)
+            is_new[ours] &= np.linalg.norm(seen.points[ours] - other.points[theirs], axis=1) > _SAME_POINT_M
+        if is_new.any():
+            kept[seen.stream.tags].append(seen._replace(rows=seen.rows[is_new], points=seen.points[is_new]))
+    return [seen for some in kept.values() for seen in some]
 
 
 def _offsets(sensors: set[str], body: Body, settings: Settings) -> dict[str, Floats]:

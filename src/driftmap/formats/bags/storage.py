@@ -13,7 +13,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple
 
-from rosbags import rosbag1
+from rosbags import rosbag1, rosbag2
 from rosbags.rosbag2.storage_mcap import McapReader, Schema
 from rosbags.typesys import Stores, get_types_from_idl, get_types_from_msg, get_typestore
 from ruamel.yaml import YAML
@@ -33,6 +33,7 @@ else:
     from backports import zstd
 
 Stored = tuple[str, int, bytes]  # A message's topic, its time of logging in nanoseconds, and its bytes.
+_ZSTD = b"\x28\xb5\x2f\xfd"  # How a compressed message begins. A plain one begins with a zero.
 _BEFORE_AN_IDL_FILE = "=" * 80 + "\nIDL: "
 
 
@@ -51,11 +52,10 @@ class _Part(NamedTuple):
 
 class Bag:
     def __init__(self, path: Path, stack: ExitStack) -> None:
-        self._is_listed, self._packs_messages = (path / METADATA).is_file(), False
+        self._is_listed = (path / METADATA).is_file()
         if self._is_listed:
             about = YAML(typ="safe").load(path / METADATA)["rosbag2_bagfile_information"]
             files = [path / Path(name).name for name in about["relative_file_paths"]]
-            self._packs_messages = str(about.get("compression_mode")).lower() == "message"
         else:
             files = unlisted_parts(path) if path.is_dir() else [path]
         if missing := [file.name for file in files if not file.is_file()]:
@@ -73,7 +73,6 @@ class Bag:
                 first_ns = logged_ns if first_ns is None else first_ns
                 if first_ns < middle_ns and not self._is_listed:  # A recorder's parts barely overlap.
                     raise several_bags_error()
-                data = zstd.decompress(data) if self._packs_messages else data
                 yield topic, logged_ns / 1e9, decoders[topic](data)
             if first_ns is not None:
                 middle_ns = (first_ns + logged_ns) // 2
@@ -123,7 +122,11 @@ class _Schemas(dict[int, Schema]):
 def _mcap(file: Path, stack: ExitStack) -> _Part:
     reader = McapReader(file)
     reader.schemas = _Schemas()
-    reader.open()
+    try:
+        reader.open()
+    except rosbag2.ReaderError as error:
+        advice = "If its recorder was killed, mend it with `mcap recover`"
+        raise InputError(f"{file.name} can't be read as a ROS bag: {error} {advice}") from None
     stack.callback(reader.close)
 
     def read(topics: Collection[str]) -> Iterator[Stored]:
@@ -175,5 +178,8 @@ def _decoder(name: str, topic: Topic) -> Callable[[bytes], Any]:
             f"the bag has no definition of {topic.kind}, the type of {name}; set tags=/tf if the detector "
             "also publishes there, or record as MCAP, which stores definitions"
         )
-    decode = store.deserialize_ros1 if topic.encoding == "ros1msg" else store.deserialize_cdr
-    return lambda data: decode(data, topic.kind)
+    if topic.encoding == "ros1msg":
+        return lambda data: store.deserialize_ros1(data, topic.kind)
+    return lambda data: store.deserialize_cdr(
+        zstd.decompress(data) if data[:4] == _ZSTD else data, topic.kind
+    )
