@@ -7,4 +7,6 @@ m from Monday's origin, on new ground, its tags are 40 m off in `"mine"` with a 
 **Cause.** The recording has the invented prior of 0.1 mm, and nothing says that it only chose a frame. `FurtherShift` takes it out of a `DataSet`
 alone.
 
-**Open.** `test_a_converted_data_set_takes_the_frame_of_the_map_too` shows it, as an expected failure.
+**Fix.** `about.json` names the robot whose prior is only an origin. Telling that prior by its sigmas was the other option, but a true `FIX` has the same. A recording that an earlier release made must be converted again.
+
+**Test.** `test_a_converted_data_set_takes_the_frame_of_the_map_too`.

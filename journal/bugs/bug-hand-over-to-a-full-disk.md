@@ -6,4 +6,6 @@ and has room afterwards. The shift begins, and robot 0 says "settled" with none 
 **Cause.** `Muster` takes any `stalled` for calm, and a snapshot for proof. The evidence was in memory only, and every robot is restarted after the
 meeting.
 
-**Open.** `test_no_shift_begins_before_the_hand_over_is_on_the_disk` shows it, as an expected failure.
+**Fix.** No shift begins if a robot retires while one that stays says that it can't write. A robot that is stalled for another reason too gives only that one, and would still pass.
+
+**Test.** `test_no_shift_begins_before_the_hand_over_is_on_the_disk`.

@@ -6,4 +6,6 @@ kill loses all that was in that file.
 
 **Cause.** `SqliteDisk.sync` never checks that its open files still have their names.
 
-**Open.** `test_a_robot_whose_folder_has_been_replaced_acknowledges_nothing_more` shows it, as an expected failure.
+**Fix.** After each commit, and before the acknowledgement, the log's two names must still lead to the files that were opened. If not, the robot stops with a damaged log. It notices only at a post, which is when it matters.
+
+**Test.** `test_a_robot_whose_folder_has_been_replaced_acknowledges_nothing_more`.

@@ -67,13 +67,16 @@ class _Belief:
     def measurements(self) -> int:
         return sum(int((ranges[:, 1] - ranges[:, 0] + 1).sum()) for ranges in self.evidence.included.values())
 
-    def is_outdated_by(self, other: "_Belief") -> bool:
-        """Whether that one rests on all of its evidence, and on more."""
-        theirs = other.evidence.included
-        return self.measurements < other.measurements and all(
-            owner in theirs and not len(without(ranges, theirs[owner]))
-            for owner, ranges in self.evidence.included.items()
+    def holds_all_of(self, other: "_Belief") -> bool:
+        ours = self.evidence.included
+        return all(
+            owner in ours and not len(without(ranges, ours[owner]))
+            for owner, ranges in other.evidence.included.items()
         )
+
+    def is_behind(self, other: "_Belief") -> bool:
+        """Whether that one has heard of this robot, and has evidence that this one lacks."""
+        return self.robot in other.evidence.included and not self.holds_all_of(other)
 
 
 def results_in(path: Path | str, robot: int | None, fleet_key: str, engine: str = DEFAULT_ENGINE) -> Results:
@@ -112,14 +115,15 @@ def results_in(path: Path | str, robot: int | None, fleet_key: str, engine: str 
         notes.append(f"{_named(sorted(unlike))}: left out, as the map is in {dimension}D; see --robot")
     ranked = [each for each in ranked if each.robot not in unlike]
     best = ranked[0]
-    behind = [x.robot for x in ranked if x.from_disk and len(x.trajectory.times_s) and x.is_outdated_by(best)]
+    behind = [x.robot for x in ranked if x.from_disk and len(x.trajectory.times_s) and x.is_behind(best)]
     # What the fleet has learnt since may have moved the map, and their paths must move with it.
     taught = {x.robot: x for x in reader.attempts(behind, best.robot) if isinstance(x, _Belief)}
     if taught:
         notes.append(f"{_named(sorted(taught))}: behind robot {best.robot}, so placed with its evidence")
+    ranked = [taught.get(each.robot, each) for each in ranked]
     landmarks, told = _landmarks_of(ranked, robot is not None, len(robots))
     ranked.sort(key=lambda each: each.robot)
-    trajectories = {each.robot: taught.get(each.robot, each).trajectory for each in ranked}
+    trajectories = {each.robot: each.trajectory for each in ranked}
     return Results(landmarks, trajectories, reader.source, notes + told)
 
 
@@ -133,10 +137,10 @@ def _landmarks_of(ranked: list[_Belief], is_chosen: bool, size: int) -> tuple[Es
     """Each landmark from the first robot that has it in the mine's frame, or else in any.
 
     But one that disputes it comes before the rest, as only its covariance covers both places.
-    A robot has no say if the first knows all that it does and more, which may have ended the dispute.
+    A robot has no say if the first knows all that it does, since the rest may have ended the dispute.
     """
     best, chosen = ranked[0], dict[int, tuple[_Belief, int]]()
-    ranked = [belief for belief in ranked if not belief.is_outdated_by(best)]
+    ranked = [best, *(belief for belief in ranked if not best.holds_all_of(belief))]
     for disputing, in_mine in itertools.product((True, False), repeat=2):
         for belief in ranked:
             held = belief.landmarks

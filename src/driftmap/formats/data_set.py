@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from driftmap.formats.copies import without_copies
 from driftmap.formats.dummies import replace_dummies
-from driftmap.formats.frame import anchor, mere_origin, position_priors_as_surveys
+from driftmap.formats.frame import anchor, mere_origin, position_priors_as_surveys, unheld
 from driftmap.formats.owners import ids_for, paths_in, pose_ids_for, robots_by_symbol
 from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, index_of
 from driftmap.formats.shape import note_loose_ends
@@ -118,19 +118,20 @@ class DataSet:
         """As a day of a fleet whose robots are letters: one letter is one robot, not a path to share out."""
         return DataSet(self.name, self._read_again(), 1, self._radio) if self._read_again else self
 
+    @property
+    def origin_robot(self) -> int | None:
+        """The one whose prior only chooses a frame, if a day in another map would have to do without it."""
+        return self.owner_of_pose[self._origin.first] if self._origin and self._landmark_ids else None
+
     def unanchored(self) -> "DataSet":
         """As a day in a map that has its frame. A second choice of origin would be evidence, and false.
 
         A set with no landmarks keeps its own, since nothing can ever join it to another day.
         """
-        if self._origin is None or not self._landmark_ids:
+        if self._origin is None or (robot := self.origin_robot) is None:
             return self
-        day, robot = copy.copy(self), self.owner_of_pose[self._origin.first]
-        stream: list[Measurement] = [
-            Start(seq=m.seq, t=m.t, pose=m.pose) if isinstance(m, PosePrior) else m
-            for m in self._streams[robot]
-        ]
-        day._streams = self._streams | {robot: stream}
+        day = copy.copy(self)
+        day._streams = self._streams | {robot: list(map(unheld, self._streams[robot]))}
         day.edges = [edge for edge in self.edges if edge is not self._origin]
         day.notes = [
             *self.notes,

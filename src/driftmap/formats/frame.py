@@ -10,6 +10,7 @@ from driftmap.formats.noise import diagonal_information
 from driftmap.formats.pose_graph import Edge, Kind, PoseGraph
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.errors import InputError
+from driftmap.model.measurements import Measurement, PosePrior, Start
 
 FIXED_M, FIXED_RAD = 1e-4, 1e-5
 _STAND_INS, _EACH_SET = 2**52, 2**22  # Their ids stay below 2⁵³, which any program's numbers hold.
@@ -58,6 +59,11 @@ def mere_origin(edges: Sequence[Edge], invented: Sequence[Edge], first: int, gro
     return (
         held[0] if held[0].value == origin.value and np.array_equal(held[0].matrix, origin.matrix) else None
     )
+
+
+def unheld(item: Measurement) -> Measurement:
+    """A prior becomes a `start`, which declares its pose and is no evidence."""
+    return Start(seq=item.seq, t=item.t, pose=item.pose) if isinstance(item, PosePrior) else item
 
 
 def position_priors_as_surveys(graph: PoseGraph, dim: int) -> dict[int, int]:

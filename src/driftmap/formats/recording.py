@@ -80,16 +80,18 @@ class _Channel(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
 
 
 class About(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
-    """`about.json`: when and where a shift was. Exports use it, and robots never see it."""
+    """`about.json`: when and where a shift was. Robots never see it."""
 
     start_s: float = 0.0  # What the original clock said at `t` = 0.
     grid: Grid | None = None
     tunnels: list[list[list[float]]] = []  # Centre lines, in metres.
+    origin_robot: Id | None = None  # Its prior is no evidence, and only chooses a frame.
 
 
 def about(source: Source | None) -> About:
     tunnels = [line.tolist() for line in getattr(source, "centre_lines", list)()]
-    return About(getattr(source, "start_s", 0.0), getattr(source, "grid", None), tunnels)
+    grid, origin_robot = getattr(source, "grid", None), getattr(source, "origin_robot", None)
+    return About(getattr(source, "start_s", 0.0), grid, tunnels, origin_robot)
 
 
 class Recording:
@@ -122,6 +124,7 @@ class Recording:
         )
         self._skipped_s, self._last_measurement_s = self._check_streams()
         self.start_s, self.grid = self._about.start_s + self._skipped_s, self._about.grid
+        self.origin_robot = self._about.origin_robot
         self._faults = list(map(self._in_shift_time, sorted(self._read_faults(), key=lambda event: event.t)))
         last_link_s, self._links_in_order = self._check_links()
         last_measurement_s = self._last_measurement_s - self._skipped_s

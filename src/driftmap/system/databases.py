@@ -34,6 +34,15 @@ def size_of(path: Path) -> int:
         return 0
 
 
+def inodes_of(path: Path) -> list[int | None]:
+    """Those of the files that now have the database's names."""
+    inodes: list[int | None] = [None, None]
+    for at, suffix in enumerate(["", "-wal"]):
+        with suppress(OSError):
+            inodes[at] = beside(path, suffix).stat().st_ino
+    return inodes
+
+
 def connect(
     path: Path, options: str = "mode=rwc", pragma: str = "", patience_s: float = 5.0
 ) -> sqlite3.Connection:

@@ -18,6 +18,7 @@ from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.plan import Waiting
 from driftmap.formats.data_set import DataSet
 from driftmap.formats.export import Day, Renaming
+from driftmap.formats.frame import unheld
 from driftmap.formats.recording import About, about
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
@@ -97,6 +98,7 @@ class FurtherShift:
         self.stations = stations_of(self.today)
         known = about(self.today)
         self.grid, self._tunnels = known.grid or earlier.about.grid, known.tunnels or earlier.about.tunnels
+        self._unheld = known.origin_robot if earlier.has_frame else None  # As in a converted data set.
         self._clocks_s = earlier.clocks_with(self.today)
         self.start_t = earlier.end_t  # It is added to the day's `t`, so that a log's times never go back.
         self._start_of = cache(self._find_start)
@@ -149,7 +151,8 @@ class FurtherShift:
         if robot not in self.robots:
             return
         offset = self._seq_offset(robot)
-        for measurement in read_today(robot, max(first_seq - offset, 0)):
+        day = read_today(robot, max(first_seq - offset, 0))
+        for measurement in map(unheld, day) if robot == self._unheld else day:
             yield self._renumbered(measurement, offset, self.first_pose(robot))
 
     def links(self) -> Iterator[LinkEvent] | None:

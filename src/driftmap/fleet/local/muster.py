@@ -38,6 +38,7 @@ BUSY_S = 10.0
 STUCK_S = 60.0  # With no evidence added for this long, none will be.
 _CALM = {"settled", "stalled"}
 _OTHER_LOG = "its log differs"  # In the reason of a robot that ignores whatever it is given.
+_UNSAVED = "cannot be written"  # In that of one whose disk is full. It would lose what it was handed.
 
 _Held = dict[int, Ints]  # Ranges of `seq`, by owner.
 _NOTHING = np.empty((0, 2), np.int64)
@@ -108,6 +109,8 @@ class Muster:
             statuses = {robot: await self._ask(robot, "status") for robot in robots}
             await crew.stop(robots)
         for robot, status in statuses.items():
+            if self._retiring and robot in self._staying and _UNSAVED in status.reason:
+                raise FleetError(f"the shift has not begun, since robot {robot} says: {status.reason}")
             if status.state == "stalled" and _OTHER_LOG in status.reason:
                 if robot in self._staying:
                     raise InputError(f"robot {robot} can't work another shift as it is: {status.reason}")

@@ -1,4 +1,4 @@
-"""Open bugs in resuming, further shifts, `fault` and `export`. Each names its file in journal/bugs."""
+"""Further shifts, `fault` and `export` after mishaps. An open bug names its file in journal/bugs."""
 
 import contextlib
 import shutil
@@ -64,7 +64,6 @@ def next_day(out, *words, **options):
         finish(process)
 
 
-@open_bug("the path is where the false prior put it", "bug-export-trusts-a-dead-robot")
 def test_the_path_of_a_robot_that_died_in_mid_drive_is_exported_where_the_map_is(tmp_path):
     lost, misplaced = [{"t": 0.0, "kind": "start", "pose": 0}, *drive(1)[1:]], numbered(drive(2))
     misplaced[0]["value"][1] += 30
@@ -81,7 +80,6 @@ def test_the_path_of_a_robot_that_died_in_mid_drive_is_exported_where_the_map_is
     assert poses.frames[0] != "mine" or abs(poses.means[0, 1]) < 1, "the path is where the false prior put it"
 
 
-@open_bug("its invented origin is a prior", "bug-converted-origin-is-evidence")
 def test_a_converted_data_set_takes_the_frame_of_the_map_too(tmp_path):
     seen = "".join(f"EDGE_SE2_XY {pose} 1000 {3 - pose} 2 400 0 400\n" for pose in (0, 1))
     (tmp_path / "day.g2o").write_text("EDGE_SE2 0 1 1 0 0 400 0 0 400 0 400\n" + seen)
@@ -118,7 +116,6 @@ def test_a_further_shift_resumes_in_a_folder_that_has_moved(tmp_path):
     assert resumes(out.rename(tmp_path / "restored"), day), "it is locked out"
 
 
-@open_bug("the retired robot's evidence is gone", "bug-hand-over-to-a-full-disk")
 def test_no_shift_begins_before_the_hand_over_is_on_the_disk(tmp_path):
     monday_apart(tmp_path, drive(1), drive(2))
     with next_day(tmp_path, "--robots", 1, program=("-c", FULL_ARCHIVE)) as fleet:

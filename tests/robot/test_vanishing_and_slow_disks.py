@@ -1,4 +1,4 @@
-"""Open bugs on disks that are slow or vanish. Each names its file in journal/bugs."""
+"""Disks that are slow or vanish. An open bug names its file in journal/bugs."""
 
 import contextlib
 import shutil
@@ -26,7 +26,6 @@ def held(*given, write={method}):
 """
 
 
-@open_bug("acknowledged measurements are gone", "bug-posts-to-a-deleted-log")
 def test_a_robot_whose_folder_has_been_replaced_acknowledges_nothing_more(robot, tmp_path):
     folder, acknowledged = tmp_path / "robot0", robot.client.post(drive(5))
     robot.status_when(lambda status: status.settled)
