@@ -5,11 +5,13 @@ import pytest
 from hypothesis import settings
 
 from driftmap.system.cores import core_count
+from tests.open_bugs import open_schedules
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # As the command does, before NumPy loads.
 settings.register_profile("quick", derandomize=True, deadline=None, max_examples=50, database=None)
 settings.load_profile("quick")
 
+OPEN_SCHEDULES = open_schedules()
 QUICK = {"model", "geometry", "gaussian", "radio", "world", "exchange", "outliers", "clustered"}
 
 
@@ -19,6 +21,11 @@ def pytest_collection_modifyitems(items):
     for item in (item for item in items if item.path.parent.name in QUICK):
         if "public_data" not in item.fixturenames and "long" not in item.keywords:
             item.add_marker("quick")
+
+
+def pytest_itemcollected(item):
+    if mark := OPEN_SCHEDULES.get(f"{item.path.name}::{item.name}"):
+        item.add_marker(mark)
 
 
 @pytest.hookimpl(optionalhook=True)

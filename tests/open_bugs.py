@@ -1,5 +1,8 @@
 """Marks for tests that show an open bug. Such a test fails if it passes, or if it fails in any other way."""
 
+import tomllib
+from pathlib import Path
+
 import pytest
 
 
@@ -10,5 +13,13 @@ def open_bug(violation, reason):
 
 
 def open_violation(check, detail, reason):
-    """For `require_no_violation`: the check that the schedule fails, and a pattern for what it says."""
-    return open_bug(rf"seed \d+ \([^)]*\): {check} at [\d.]+ s: (?:{detail})", reason)
+    """For `require_no_violation`: the one check that the schedule fails, and a pattern for what it says."""
+    implied = "shrinks" if check == "lost" or "lacks" in detail else ""  # It may have had what it now lacks.
+    no_other = rf"(?![\s\S]*\n *also (?!{implied} at ))"
+    return open_bug(rf"{no_other}seed \d+ \([^)]*\): {check} at [\d.]+ s: (?:{detail})", reason)
+
+
+def open_schedules():
+    """The marks that `open_schedules.toml` lists, by file and test."""
+    bugs = tomllib.loads(Path(__file__).with_name("open_schedules.toml").read_text())["bug"]
+    return {name: open_violation(x["check"], x["detail"], x["reason"]) for x in bugs for name in x["tests"]}

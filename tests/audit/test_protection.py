@@ -75,7 +75,7 @@ def test_a_stated_level_must_be_one_to_one_and_a_half_times_the_audits(limits):
 
 def test_the_slack_of_a_small_level_does_not_grow_with_the_sigma():
     level_m = level_by_leaving_out(world := surveyed(0, 7, 14, 28, 42))
-    assert [held(world, each) for each in (level_m - 0.0012, 1.5 * level_m + 0.002)] == [False, False]
+    assert [held(world, each) for each in (level_m - 0.0004, 1.5 * level_m + 0.002)] == [False, False]
 
 
 def test_only_null_will_do_where_the_map_could_swing():

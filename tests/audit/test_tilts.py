@@ -104,3 +104,6 @@ def test_poses_that_may_face_any_way_end_the_solve_early_and_the_verdict_says_so
     assert len(calls) < 100
     verdict = promises.error_bars([Auditor(lambda _: log).examine(answer)])
     assert verdict.held is None and "face any way" in verdict.detail
+    answer.landmarks.means[1] += 3.0  # This tag is held to a decimetre, whichever way the poses face.
+    far = Auditor(lambda _: log).examine(answer)
+    assert far.compared and not far.near

@@ -108,7 +108,7 @@ def test_a_first_lifes_closures_outlast_their_sum(monkeypatch):
 
 
 BESIDE_A_CLOSURE = open_violation(
-    "error_bars", r"robot \d gives .* a protection_m of 0\.00", "a closure's term has no stiffness"
+    "protection", r"robot \d gives .* a protection_m of 0\.00", "a closure's term has no stiffness"
 )
 
 

@@ -1,16 +1,20 @@
 """The checks that need the measurements as well as the record, and mostly a batch solution."""
 
 import random
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+
+import msgspec
 
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.ages import Intake, cut_off_fault
+from driftmap.audit.checks.queries import examine_queries
+from driftmap.audit.evidence import lasts_of
 from driftmap.audit.network import groups_of
-from driftmap.audit.observed import Answer, Observations, Repeat
+from driftmap.audit.observed import Answer, Observations, Query, Repeat
 from driftmap.audit.report import Report, audit_with
 from driftmap.formats import DataSet
-from driftmap.history.record import Look, Read, Record
+from driftmap.history.record import Look, Planning, Read, Record
 from driftmap.history.rules import Cases, about
 from driftmap.history.timeline import Timeline
 from driftmap.model.answers import Snapshot, evidence_from_json
@@ -51,6 +55,37 @@ class Beliefs:
             verdict = promises.error_bars([self._auditor.examine(self._snapshot(look))])
             if verdict.held is not None:
                 yield None if verdict.held else f"at {look.asked_s:.1f} s, {verdict.detail} ({look.file})"
+
+    def planners(self, count: int, calls: Collection[str]) -> Cases:
+        """Sets those calls beside the batch: all of the settled robots', and `count` rounds of the rest."""
+        draw, plannings = random.Random(self._record.setup.plan.seed or 0), self._record.plannings
+        early = [each for each in plannings if not each.settled]
+        for planning in (*draw.sample(early, min(count, len(early))), *(x for x in plannings if x.settled)):
+            for fault in self._planner_faults(planning, calls):
+                yield fault and f"at {planning.asked_s:.1f} s, {fault} ({planning.file})"
+
+    def _planner_faults(self, planning: Planning, calls: Collection[str]) -> Cases:
+        [look] = (each for each in self._record.looks("planning") if each.file == planning.file)
+        if not (lasts := lasts_of(evidence_from_json(look.outline.evidence))):
+            return
+        whole = {x for x, last in lasts.items() if x in self._lines and last <= self._lines[x].owed(look)}
+        if look.robot in whole and len(self._snapshot(look).poses.ids):
+            for call in sorted({"pose", "nearby"}.intersection(calls) - {x.call for x in planning.answers}):
+                yield f"robot {look.robot} refuses /v1/{call} for its newest pose"
+        answer = self._answer(msgspec.structs.replace(look, settled=planning.settled))
+        queries = [
+            Query(answer, x.call, x.body.encode(), x.start, x.end, x.within_m, sorted(whole & {*x.peers}))
+            for x in planning.answers
+            if x.call in calls
+        ]
+        for query, finding in zip(queries, examine_queries(self._auditor, queries), strict=True):
+            verdict = promises.error_bars([finding], noise_as_stated=not isinstance(self._source, DataSet))
+            if verdict.held is False:
+                yield f"in /v1/{query.call}, {verdict.detail}"
+            elif finding.compared:
+                yield (
+                    None if finding.near else f"in /v1/{query.call}, robot {look.robot} is {finding.distance}"
+                )
 
     def unchanged(self) -> Cases:
         for repeat in self._repeats():

@@ -55,30 +55,37 @@ class Caller:
             outcome = read_back(robot, itertools.islice(sent, count), stored, last)
             self._recorder.add(Read(**fields, last=at + count - 1, outcome=outcome))
 
-    async def look(self, robot: int, occasion: Occasion, *, keep: bool = True) -> bool:
-        """Asks for a snapshot, and says whether one came."""
+    async def look(self, robot: int, occasion: Occasion, *, keep: bool = True) -> Look | None:
+        """Asks for a snapshot. None if none came."""
         before = await self.status(robot) if occasion in ("shift", "settling", "final") else None
         fields, body = await self._call(robot, "/v1/snapshot")
         outline = _decoded(body, Outline, fields) if fields["status"] == 200 else None
         if outline is None:
             self._recorder.add(Call(**fields))
-            return False
+            return None
         file = self._recorder.keep(robot, body) if keep else ""
         after = await self.status(robot) if before and occasion != "shift" else None
         settled = bool(before and after and after.settled and after.belief_version == before.belief_version)
-        self._recorder.add(Look(**fields, occasion=occasion, outline=outline, file=file, settled=settled))
-        return True
+        look = Look(**fields, occasion=occasion, outline=outline, file=file, settled=settled)
+        self._recorder.add(look)
+        return look
 
     async def status(self, robot: int) -> Status | None:
         fields, body = await self._call(robot, "/v1/status")
         status = _decoded(body, Status, fields) if fields["status"] == 200 else None
-        self._recorder.add(Call(**fields, life=status.belief_version.partition(":")[0] if status else ""))
+        if status:
+            fields |= {
+                "life": status.belief_version.partition(":")[0],
+                "failures": status.failures,
+            }
+        self._recorder.add(Call(**fields))
         return status
 
-    async def get(self, robot: int, path: str) -> None:
-        """A query of which only the status is judged."""
-        fields, _ = await self._call(robot, path)
+    async def get(self, robot: int, path: str) -> bytes | None:
+        """The body, if the robot gave one. The record has only the call's status."""
+        fields, body = await self._call(robot, path)
         self._recorder.add(Call(**fields))
+        return body if fields["status"] == 200 else None
 
     async def _call(self, robot: int, path: str, data: bytes | None = None) -> tuple[dict[str, Any], bytes]:
         """The fields of a `Call`, and the body."""

@@ -26,6 +26,7 @@ class Feed:
         self.complete_s: float | None = None  # When it last asked, if the robot then held the whole input.
         self.troubled = False  # While a disk may be swapped, an altered measurement could be taken as new.
         self.restarted = False  # A quick restart may fall between two posts, so the feed is told.
+        self.turn = asyncio.Lock()  # Whoever holds it keeps new measurements from the robot.
         self._source, self._robot, self._caller = source, robot, caller
         self._clock, self._speed = clock, speed
         self._draw = random.Random(f"feed {seed} {robot}")
@@ -53,7 +54,8 @@ class Feed:
         await self._caller.read_back(self._source, self._robot, max(last + 1 - PAGE, 0), last)
 
     async def _post_due(self) -> bool:
-        post = await self._caller.post(self._robot, "due", self._batch)
+        async with self.turn:
+            post = await self._caller.post(self._robot, "due", self._batch)
         if post.status != 200 or post.acknowledged is None:
             await asyncio.sleep(RETRY_S)
             return False

@@ -24,7 +24,7 @@ Deed = Action | Literal["back_up", "restore"]
 # Why a batch was posted: it was due, was acknowledged already, differs from that, or leaves out a `seq`.
 Intent = Literal["due", "repeat", "altered", "gap"]
 # Why a snapshot was asked for. "replay" and "restart" follow those faults, and are set beside "settled".
-Occasion = Literal["shift", "repaired", "settling", "final", "settled", "replay", "restart"]
+Occasion = Literal["shift", "repaired", "planning", "settling", "final", "settled", "replay", "restart"]
 
 
 class Line(msgspec.Struct, tag_field="event", kw_only=True, omit_defaults=True):
@@ -65,6 +65,7 @@ class Call(Line, tag="call", kw_only=True):
     retry_after: str = ""
     error: str = ""
     life: str = ""  # Of a status: the part of its `belief_version` that only a start changes.
+    failures: int = 0  # Of a status: how often the engine has failed in that life.
 
 
 class Post(Call, tag="post", kw_only=True):
@@ -100,7 +101,28 @@ class Look(Call, tag="look", kw_only=True):
     settled: bool = False  # Whether the robot called this very belief settled. It is asked after the shift.
 
 
-Event = Setup | Quiet | Fault | Call | Post | Read | Look
+class PlannerAnswer(msgspec.Struct, omit_defaults=True):
+    """A planner's call and its answer. The fields are those of the audit's `Query`."""
+
+    call: Literal["nearby", "joint", "relative", "pose", "robots"]
+    body: str
+    start: str = ""
+    end: str = ""
+    within_m: float = 0.0
+    peers: list[int] = []
+
+
+class Planning(Line, tag="planning", kw_only=True):
+    """Planners' calls that were all answered while the robot had the belief of the snapshot in `file`."""
+
+    robot: int
+    asked_s: float
+    file: str
+    settled: bool
+    answers: list[PlannerAnswer]
+
+
+Event = Setup | Quiet | Fault | Call | Post | Read | Look | Planning
 
 
 class Recorder:
@@ -138,6 +160,7 @@ class Record:
     quiet_s: float | None = None  # None if the check was stopped early.
     calls: dict[int, list[Call]] = field(default_factory=lambda: defaultdict(list))
     faults: dict[int, list[Fault]] = field(default_factory=lambda: defaultdict(list))
+    plannings: list[Planning] = field(default_factory=list)
 
     def posts(self, robot: int) -> list[Post]:
         return [call for call in self.calls[robot] if isinstance(call, Post)]
@@ -166,6 +189,8 @@ def _sorted_out(folder: Path, events: Iterable[Event]) -> Record:
                 record = Record(folder, event)
             case Quiet() if record:
                 record.quiet_s = event.at_s
+            case Planning() if record:
+                record.plannings.append(event)
             case Fault() if record:
                 record.faults[event.robot].append(event)
             case Call() if record:

@@ -4,12 +4,16 @@ from collections.abc import Iterator, Mapping
 
 import numpy as np
 
+from driftmap.audit.evidence import included_of
 from driftmap.history.record import NO_ANSWER, Call, Look, Post, Read
 from driftmap.history.timeline import Timeline, overlaps
-from driftmap.model.ranges import merged, size_of
+from driftmap.model.answers import evidence_from_json
+from driftmap.model.ranges import merged, size_of, without
 
 Cases = Iterator[str | None]
 _AGE_SLACK_S = 1.5
+# Only a snapshot of the same belief shows whether these are rightly refused: see `Beliefs.planners`.
+_MAY_LACK = "/v1/pose", "/v1/robots", "/v1/nearby", "/v1/joint", "/v1/relative"
 
 
 def about(call: Call, what: str) -> str:
@@ -84,6 +88,23 @@ def _evidence_faults(look: Look, lines: Mapping[int, Timeline]) -> Cases:
             yield about(look, f"includes measurement {ranges.max()} of robot {owner}, which was not yet sent")
 
 
+def growth(line: Timeline) -> Cases:
+    """A robot's evidence never shrinks, unless it loses its disk."""
+    looks = list(_looks(line))
+    for place, look in enumerate(looks):
+        before = (looks[n] for n in reversed(range(place)))
+        if earlier := next((each for each in before if line.keeps(each, look)), None):
+            yield next(_dropped(earlier, look), None)
+
+
+def _dropped(earlier: Look, look: Look) -> Iterator[str]:
+    now = evidence_from_json(look.outline.evidence)
+    for owner, ranges in evidence_from_json(earlier.outline.evidence).included.items():
+        if len(gone := without(merged(ranges), included_of(now, owner))):
+            some = f"{size_of(gone)} measurements of robot {owner}, from seq {gone[0, 0]}"
+            yield about(look, f"no longer has {some}, which it had at {earlier.asked_s:.1f} s")
+
+
 def availability(line: Timeline) -> Cases:
     """A robot is silent only while it is dead or paused, and refuses only while it restarts."""
     for call in line.calls:
@@ -95,7 +116,13 @@ def availability(line: Timeline) -> Cases:
         elif call.status == 503:
             excused = overlaps(line.restarting, call.asked_s, call.answered_s)
             yield None if excused else about(call, "answers 503, though it is not restarting")
-        elif call.status == 200 or (call.status == 409 and isinstance(call, Post)):
+        elif call.failures:
+            yield about(call, f"says that its engine has failed {call.failures} times")
+        elif (
+            (call.status == 404 and call.path.partition("?")[0] in _MAY_LACK)
+            or call.status == 200
+            or (call.status == 409 and isinstance(call, Post))
+        ):
             yield None
         else:
             yield about(call, f"answers {call.path} with {call.status}: {call.error}")

@@ -12,6 +12,7 @@ from driftmap.model.arrays import Floats
 
 Span = tuple[float, float]
 _STALE_CONNECTION_S = 1.0  # A call just after a restart may still take a connection to the dead process.
+_STORED_S = 5.0  # A kill may take what a robot has heard of its peers more recently than this.
 
 
 def overlaps(spans: Collection[Span], start_s: float, end_s: float) -> bool:
@@ -30,14 +31,16 @@ class Timeline:
         self._sent_s = [post.asked_s for post in self.posts]
         self._sent = np.maximum.accumulate([-1, *(post.last for post in self.posts)])
         self._outside_until_s = (record.quiet_s or math.inf) if record.setup.outside_faults else -math.inf
-        down = list(self._spans(("kill", "restart"), "restart"))
+        down = self._down = list(self._spans(("kill", "restart"), "restart"))
         self.silent = [(a, b + _STALE_CONNECTION_S) for a, b in (*down, *self._spans(("pause",), "resume"))]
         self.restarting = [
             (fault.asked_s, self._next_success_s(fault.answered_s, self._was_wiped(fault)))
             for fault in self.faults
             if fault.do == "restart"
         ]
+        self._forgetting = [(loss.asked_s, loss.answered_s) for loss in self._losses]
         if record.setup.outside_faults:
+            self._forgetting += self._unseen_restarts()
             self.silent.append((-math.inf, self._outside_until_s))
             self.restarting += self._unseen_restarts()
         self.isolated = list(self._isolations())
@@ -53,6 +56,13 @@ class Timeline:
             if since_s <= loss.answered_s and loss.asked_s <= call.answered_s:
                 owed = min(owed, self._left_by(loss))
         return owed
+
+    def keeps(self, earlier: Look, later: Look) -> bool:
+        """Whether all the evidence of one answer is owed in another."""
+        between = earlier.asked_s, later.answered_s
+        if earlier.answered_s > later.asked_s or overlaps(self._forgetting, *between):
+            return False
+        return not overlaps(self._down, earlier.asked_s, min(earlier.answered_s + _STORED_S, between[1]))
 
     def acknowledgements(self) -> Floats:
         """Rows of time and acknowledged `seq`, from an empty disk on."""

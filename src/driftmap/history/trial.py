@@ -9,6 +9,7 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.tasks import background
 from driftmap.history.caller import Caller
 from driftmap.history.feed import Feed
+from driftmap.history.planner import plan_on
 from driftmap.history.record import Occasion, Quiet, Recorder, Setup
 from driftmap.history.saboteur import REPAIRS, Saboteur
 from driftmap.history.schedule import Episode
@@ -18,6 +19,7 @@ from driftmap.system.clock import Clock
 QUERY_GAP_S = 4.0  # The mean, for one robot.
 OTHER_QUERIES = ("/v1/map", "/v1/poses?step=100", "/v1/status")
 KEPT_IN_SHIFT = 100  # About this many of the shift's snapshots are kept whole, besides those after repairs.
+PLANNINGS = 20  # About how often a robot gets planners' calls in the shift, and at most after it.
 SETTLING_LOOKS_S = (1, 2, 4, 6, 9, 12, 16, 20, 25)
 RESTARTED = 4  # Robots, at the end.
 OVERTIME_S = 5.0  # An episode that a slow robot has held up beyond this would only lengthen the settling.
@@ -47,7 +49,7 @@ class Trial:
         self._begun = 0
 
     async def run(self, episodes: Sequence[Episode]) -> None:
-        queries = map(self._query, self._robots)
+        queries = [*map(self._query, self._robots), self._plan_in_shift()]
         async with background(*(feed.run() for feed in self._feeds.values()), *queries, self._show_shift()):
             await asyncio.gather(self._clock.sleep_until(self._end_s), *map(self._play, episodes))
             await self._until_fed()
@@ -68,6 +70,17 @@ class Trial:
             await self._caller.look(robot, "shift", keep=draw.random() < kept_share)
             if draw.random() < 0.3:
                 await self._caller.get(robot, draw.choice(OTHER_QUERIES))
+
+    async def _plan_in_shift(self) -> None:
+        draw = random.Random(f"planners {self._seed}")
+        while True:
+            await asyncio.sleep(draw.expovariate(1 / max(self._end_s / PLANNINGS, 0.5)))
+            await self._ask_as_planner(draw.choice(self._robots))
+
+    async def _ask_as_planner(self, robot: int) -> None:
+        async with self._feeds[robot].turn:
+            if planning := await plan_on(self._caller, robot):
+                self._recorder.add(planning)
 
     async def _play(self, episode: Episode) -> None:
         robot, intact = episode.robot, True
@@ -120,6 +133,7 @@ class Trial:
         if not await self._until_settled():
             return
         await self._look_at_all("settled")
+        await asyncio.gather(*map(self._ask_as_planner, self._robots[:: 1 + len(self._robots) // PLANNINGS]))
         # Across a split, an old datagram that was lost the first time is news.
         if len(groups_of(self._robots, self._source.links())) == 1:
             for robot in self._robots:

@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 
 from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks.newest import NEWEST_CALLS
 from driftmap.audit.printout import OUTCOMES, figure_rows
 from driftmap.audit.promises import Verdict as AuditVerdict
 from driftmap.audit.report import Report
@@ -73,11 +74,14 @@ def judge(record: Record, source: Source, solves: int, progress: Progress) -> Ve
         Check.of("replay and restart", 2, beliefs.unchanged()),
         Check.of("agreement in a group", 2, beliefs.agreement()),
         Check.of("error bars in the shift", 3, beliefs.error_bars(solves)),
+        Check.of("planners' calls", 3, beliefs.planners(solves, ("nearby", "joint", "relative"))),
+        Check.of("newest poses", 3, beliefs.planners(solves, NEWEST_CALLS)),
         _audited("error bars at the end", 3, report),
         _audited("1 cm in 30 s", 4, report),
         Check.of("saying settled", 4, beliefs.claims(report)),
         Check.of("answers and 503s", 5, each(rules.availability)),
         Check.of("own measurements and ages", 5, beliefs.own_and_ages()),
+        Check.of("evidence never shrinks", 5, each(rules.growth)),
         Check.of("ages when cut off", 5, each(rules.ages_when_cut_off)),
         Check.of("a whole run", None, _whole(record, source, lines.values())),
     ]

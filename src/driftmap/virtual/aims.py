@@ -212,6 +212,48 @@ def stations(seed: int) -> Case:
     return Case(world, episodes + schedule_for(seed, source.robots, source.duration_s + OVERTIME_S))
 
 
+def late_sightings(seed: int) -> Case:
+    """Some robots post their sightings up to 20 s after the poses, and so after those may be shared."""
+    draw = random.Random(f"late sightings {seed}")
+    count, duration_s = draw.choice([2, 3, 4]), draw.choice([25, 40, 60])
+    settings = _small_mine(draw, count, duration_s) | {"rates.closures_per_min": draw.choice([0, 5, 25])}
+    late_s = [draw.choice([3.0, 20.0]), *draw.choices([0.0, 0.5, 3.0, 20.0], k=count - 1)]
+    return _with_any_faults(World("tagged", seed, count, settings, Twists(late_s=tuple(late_s))))
+
+
+def sparse_tags(seed: int) -> Case:
+    """A 3D mine in which a robot seldom sees the three tags that would hold its pose."""
+    draw = random.Random(f"sparse tags {seed}")
+    count, duration_s = draw.choice([2, 2, 3]), draw.choice([25, 40, 60])
+    settings = _small_mine(draw, count, duration_s) | {
+        "dimension": 3,
+        "mine.length_m": 60 * count,
+        "tags.spacing_m": draw.choice([8, 12]),
+        "tags.reach_m": draw.choice([10, 20]),
+        "rates.poses_per_s": 5,
+        "rates.sightings": draw.choice([0.3, 1.0]),
+        "rates.tilts_per_s": draw.choice([0, 1]),
+        "rates.closures_per_min": draw.choice([0, 5]),
+    }
+    return _with_any_faults(World("3d", seed, count, settings))
+
+
+def long_shifts(seed: int) -> Case:
+    """Robots cross the same ground for up to ten minutes, with few poses so that it stays cheap."""
+    draw = random.Random(f"long shifts {seed}")
+    count, duration_s, kind = draw.choice([2, 3]), draw.choice([300, 450, 600]), draw.choice(_LONG_WORLDS)
+    settings = _small_mine(draw, count, duration_s) | {
+        "rates.poses_per_s": 2,
+        "rates.speed_m_s": 1,
+        "rates.closures_per_min": draw.choice([1, 3, 8]),
+    }
+    return _with_any_faults(World(kind, seed, count, settings | WORLDS[kind]))
+
+
+def _with_any_faults(world: World) -> Case:
+    return Case(world, schedule_for(world.seed, range(world.robots), world.source().duration_s + OVERTIME_S))
+
+
 def _small_mine(draw: random.Random, robots: int, duration_s: float) -> Settings:
     return {
         "duration_s": duration_s,
@@ -247,4 +289,7 @@ AIMS: dict[str, Callable[[int], Case]] = {
     "check-surveys": check_surveys,
     "dead-odometry": dead_odometry,
     "tilts": tilts,
+    "late-sightings": late_sightings,
+    "sparse-tags": sparse_tags,
+    "long-shifts": long_shifts,
 }

@@ -8,7 +8,7 @@ from itertools import islice
 import numpy as np
 
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.checks.compare import Finding
+from driftmap.audit.checks.compare import POSE_STEP, Finding
 from driftmap.audit.evidence import absent, included_of, lasts_of
 from driftmap.audit.network import groups_of
 from driftmap.audit.solving.normal import Factoriser, Normal, columns_of
@@ -16,12 +16,12 @@ from driftmap.audit.solving.problem import MINE
 from driftmap.audit.streamed.condense import own_problem
 from driftmap.audit.tables import TO_PEERS
 from driftmap.model.answers import Snapshot
-from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
-from driftmap.model.measurements import Closure, Odometry, dimension_of
+from driftmap.model.measurements import Odometry, dimension_of
 from driftmap.model.ranges import merged, without
 from driftmap.model.source import Truth
 from driftmap.robot.admission import MAX_ID
 from driftmap.virtual.fleet import VirtualFleet
+from driftmap.virtual.new_drives import Swapped
 
 # What a disk has lost would have moved its last poses: those with this correlation to the very last one.
 _SWAY = 0.01
@@ -41,18 +41,18 @@ class ForgivingAuditor(Auditor):
     ) -> list[Finding]:
         findings = super().examine_alike(snapshots, hints, final)
         for snapshot, finding in zip(snapshots, findings, strict=True):
-            if not is_behind(self._fleet, snapshot):
-                continue
-            on_disk = self._fleet.acknowledged[snapshot.robot]
-            held = islice(self._fleet.source.measurements(snapshot.robot), on_disk + 1)
-            poses = [m.to for m in held if isinstance(m, Odometry)]
-            owed = poses[: max(len(poses) - min(self._swayed(snapshot, on_disk), _MOST_SWAYED), 0)]
-            if (
-                np.count_nonzero(snapshot.poses.ids <= max(owed, default=-1))
-                >= len(owed) // SNAPSHOT_POSE_STEP
-            ):
+            if ignores_its_log(self._fleet, snapshot.robot) or self._gives_what_its_disk_has(snapshot):
                 finding.faults = [f for f in finding.faults if not f.startswith("gives fewer than")]
         return findings
+
+    def _gives_what_its_disk_has(self, snapshot: Snapshot) -> bool:
+        if not is_behind(self._fleet, snapshot):
+            return False
+        on_disk = self._fleet.acknowledged[snapshot.robot]
+        held = islice(self._fleet.source.measurements(snapshot.robot), on_disk + 1)
+        poses = [m.to for m in held if isinstance(m, Odometry)]
+        owed = poses[: max(len(poses) - min(self._swayed(snapshot, on_disk), _MOST_SWAYED), 0)]
+        return bool(np.count_nonzero(snapshot.poses.ids <= max(owed, default=-1)) >= len(owed) // POSE_STEP)
 
     def _swayed(self, snapshot: Snapshot, on_disk: int) -> int:
         """How many of the disk's last poses would move with the very last, given the landmarks."""
@@ -84,6 +84,11 @@ def is_behind(fleet: VirtualFleet, snapshot: Snapshot) -> bool:
     return lasts_of(snapshot.evidence).get(snapshot.robot, -1) > fleet.acknowledged[snapshot.robot]
 
 
+def ignores_its_log(fleet: VirtualFleet, robot: int) -> bool:
+    """Whether it was given a new drive under used seqs, and says so. No evidence can name both drives."""
+    return robot == 0 and isinstance(fleet.source, Swapped) and "ignores its log" in fleet.status(0).reason
+
+
 def has_no_dimension(fleet: VirtualFleet, snapshot: Snapshot) -> bool:
     """Whether it has only a `start`, which is the same in the plane and in space, and its status says so."""
     robot = snapshot.robot
@@ -106,20 +111,6 @@ def is_revival(fleet: VirtualFleet, before: Snapshot, after: Snapshot) -> bool:
     }
     firsts = [(owner, ranges[0, 0]) for owner, ranges in gains.items() if len(ranges)]
     return bool(firsts) and all(first > fleet.acknowledged[owner] for owner, first in firsts)
-
-
-def lacks_forces(fleet: VirtualFleet, robot: int, forgetful: Collection[int]) -> bool:
-    """Whether it has lost notes and says so, and a closure's other end is away or has lost its log."""
-    group = next(group for group in groups_of(fleet.up, fleet.live_links()) if robot in group)
-    if robot not in forgetful or "lack the forces" not in fleet.status(robot).reason:
-        return False
-    logs = (
-        (x, islice(fleet.source.measurements(x), n + 1))
-        for x, n in lasts_of(fleet.engine(robot).evidence()).items()
-    )
-    pairs = ({owner, m.peer} for owner, log in logs for m in log if isinstance(m, Closure))
-    peers = {peer for pair in pairs if robot in pair for peer in pair - {robot}}
-    return any(peer not in group or _is_unfed(fleet, peer) for peer in peers)
 
 
 def _is_unfed(fleet: VirtualFleet, robot: int) -> bool:

@@ -5,14 +5,15 @@ The source has the new drive under the id that it will end with, which is the hi
 
 from collections.abc import Iterator, Sequence
 from functools import cache, partial
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
+import numpy as np
 from msgspec.structs import replace
 
-from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.evidence import lasts_of
-from driftmap.model.answers import Snapshot
+from driftmap.model.arrays import Floats
+from driftmap.model.beliefs import Evidence
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Measurement, Odometry, Survey
 from driftmap.model.source import Source, Truth
@@ -65,15 +66,23 @@ class Swapped:
         return replace(m, t=m.t + self._at_s, **{name: getattr(m, name) + self._offset for name in poses})
 
 
+class Reading(NamedTuple):
+    """What an answer is judged by."""
+
+    auditor: Auditor
+    acknowledgements: dict[int, Floats]
+
+
 class MixUp:
     """From the swap on, robot 0 is fed the last robot's drive."""
 
     def __init__(self, fleet: VirtualFleet, drive: NewDrive) -> None:
         self._fleet, self._new, self._drive = fleet, max(fleet.hosts), drive
         self._disk = type(fleet.hosts[0].disk)()
-        self._kept = self._receipts = 0
+        self.kept = 0  # How many measurements the two logs share.
+        self._receipts = 0
         self._log: list[Measurement] = []
-        self._auditors = [Auditor(cache(partial(_log_of, cast(Source, x)))) for x in (fleet.source, self)]
+        self._auditor = Auditor(cache(partial(_log_of, cast(Source, self))))
         fleet.kill(self._new)
         if drive.disk != "empty":
             fleet.at(drive.backup_s, self._back_up)
@@ -92,11 +101,11 @@ class MixUp:
     def _swap(self) -> None:
         fleet, host = self._fleet, self._fleet.hosts[0]
         fleet.restore(0, self._disk)
-        self._kept, self._receipts = host.feed.acknowledged + 1, len(host.acknowledgements)
+        self.kept, self._receipts = host.feed.acknowledged + 1, len(host.acknowledgements)
         first, second = (list(fleet.source.measurements(robot)) for robot in (0, self._new))
-        self._log = _numbered(first[: self._kept] + second)
+        self._log = _numbered(first[: self.kept] + second)
         host.feed = Feed(cast(Source, self), 0)
-        host.feed.rewind(self._kept - 1)
+        host.feed.rewind(self.kept - 1)
         fleet.restart(0)
 
     def _rename(self) -> None:
@@ -104,24 +113,28 @@ class MixUp:
         try:
             renamed = fleet.rename(0, self._new)
         except InputError:  # It has yet to hear of its first drive.
-            renamed = fleet.rename(0, self._new, self._kept)
-        assert renamed.first == self._kept, f"the new id starts at seq {renamed.first}, not at {self._kept}"
+            renamed = fleet.rename(0, self._new, self.kept)
+        assert renamed.first == self.kept, f"the new id starts at seq {renamed.first}, not at {self.kept}"
         fleet.hosts[self._new].acknowledgements = [
-            (t, seq - self._kept) for t, seq in receipts[self._receipts :]
+            (t, seq - self.kept) for t, seq in receipts[self._receipts :]
         ]
         del receipts[self._receipts :]
         fleet.restart(self._new)
 
-    def fault(self, snapshot: Snapshot) -> str | None:
-        """An answer may have either log under robot 0's id, until its robot hears of both. It never mixes."""
-        last, faults = lasts_of(snapshot.evidence).get(0, -1), []
-        for auditor, log in zip(self._auditors, (_log_of(self._fleet.source, 0), self._log), strict=True):
-            if snapshot.evidence.included and last < len(log):
-                verdict = promises.error_bars([finding := auditor.examine(snapshot)])
-                if finding.compared and finding.near and verdict.held is not False:
-                    return None
-                faults.append(verdict.detail if finding.near else f"it is {finding.distance}")
-        return f"robot {snapshot.robot} is right by neither log: {'; '.join(faults)}" if faults else None
+    def readings(self, evidence: Evidence, first: Auditor) -> Iterator[Reading]:
+        """An answer may have either log under robot 0's id, until its robot hears of both. It never mixes.
+
+        `first` is the source's auditor.
+        """
+        fleet, last = self._fleet, lasts_of(evidence).get(0, -1)
+        receipts = fleet.acknowledgements()
+        before, after = np.split(receipts[0], [self._receipts - 1])  # The swap itself has a row.
+        if last < len(_log_of(fleet.source, 0)) or last >= len(self._log):
+            yield Reading(first, receipts | {0: before})
+        if last < len(self._log):
+            moved = receipts[self._new] + [0, self.kept]
+            rows = np.vstack([np.minimum(before, [np.inf, self.kept - 1]), after, moved])
+            yield Reading(self._auditor, receipts | {0: rows})
 
 
 def _log_of(source: Source, robot: int) -> list[Measurement]:

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from driftmap.audit.checks.compare import EXACT_VARIANCE, sigma_ratios
-from driftmap.audit.observed import Answer, Query, ReadBack
+from driftmap.audit.observed import Answer, Logs, Query, ReadBack
 from driftmap.audit.promises import read_back
 from driftmap.model.answers import LastPoseJson, PoseJson, RobotsJson
 from driftmap.robot.errors import Refusal
@@ -29,10 +29,11 @@ def ask_all(fleet: VirtualFleet) -> list[Answer]:
     return [ask(fleet, robot) for robot in fleet.up]
 
 
-def read_back_of(fleet: VirtualFleet, robot: int) -> ReadBack:
+def read_back_of(fleet: VirtualFleet, robot: int, fed: Logs | None = None) -> ReadBack:
+    """`fed` is what it was given, if that is not the source's log."""
     acknowledged = fleet.acknowledged[robot]
     stored = fleet.robot(robot).front.log.read(0, acknowledged)
-    return read_back(robot, fleet.source.measurements(robot), stored, acknowledged)
+    return read_back(robot, (fed or fleet.source.measurements)(robot), stored, acknowledged)
 
 
 class RefusedError(Exception):
@@ -74,6 +75,7 @@ def wide_newest_poses(fleet: VirtualFleet) -> Iterator[str]:
 def planner_queries(fleet: VirtualFleet, answer: Answer, draw: random.Random) -> Iterator[Query]:
     """Calls about things drawn from an answer that was given just now, and about the newest pose."""
     snapshot, robot = answer.snapshot(), answer.robot
+    yield from newest_queries(fleet, answer)
     if snapshot is None or not len(snapshot.poses.ids):
         return
     poses, landmarks = snapshot.poses.ids.tolist(), snapshot.landmarks.ids.tolist()
@@ -90,7 +92,6 @@ def planner_queries(fleet: VirtualFleet, answer: Answer, draw: random.Random) ->
             if len(theirs := {frames.get(place) for place in places}) <= 1 and None not in theirs:
                 raise RefusedError(f"robot {robot} refuses {query}: {refusal}") from None
 
-    yield from newest_queries(fleet, answer)
     yield from (Query(answer, "poses", body) for body in asked(PosesQuery(step=7)))
     for pose in draw.choice(poses), fleet.status(robot).newest_pose or 0:
         bodies = asked(NearbyQuery(pose, NEARBY_M), Place(True, pose))

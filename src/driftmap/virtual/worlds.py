@@ -6,6 +6,7 @@ from typing import cast
 
 from driftmap.formats import open_source
 from driftmap.model.source import Source
+from driftmap.virtual.late import LateSightings
 from driftmap.virtual.new_drives import Swapped
 from driftmap.virtual.twists import Park, Twisted, Twists
 from driftmap.world.shift import Shift
@@ -50,6 +51,8 @@ class World:
         if self.twists == Twists():
             return shift
         twisted = cast(Source, Twisted(cast(Shift, shift), self.twists))
+        if self.twists.late_s:
+            twisted = cast(Source, LateSightings(twisted, self.twists.late_s))
         return cast(Source, Swapped(twisted, self.twists.new_drive)) if self.twists.new_drive else twisted
 
 

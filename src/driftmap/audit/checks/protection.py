@@ -22,7 +22,8 @@ _PASSES = 1e-6  # How often a true measurement fails the test.
 _GROSS_M, _GROSS_RAD, _STILL_M = 1e3, 1.0, 0.1
 _ROUNDED_SHARE, _CHECKED_SHARE = 1e-14, 1e-3
 _BORDER = 4.0  # So near the limits of what is unbounded, either reading is right.
-_RESOLVED_M = 1e-3  # Healthy robots' levels of next to nothing have been up to 0.83 mm off.
+_UNDER_M = 1e-4  # A level may be this much too low, since promise 2 calls two such beliefs the same.
+_OVER_M = 1e-3  # And this much too high, which is the safe side.
 
 
 class _Axes(NamedTuple):
@@ -87,7 +88,7 @@ class Protection:
         for n, (level, low, high) in enumerate(zip(stated, lows, highs, strict=True)):
             most = MOST_RATIO * max(low, high) if self.has_all else np.inf
             given = np.inf if level is None else level
-            if not min(low, high) - _RESOLVED_M <= given <= most + _RESOLVED_M:
+            if not min(low, high) - _UNDER_M <= given <= most + _OVER_M:
                 said = "null" if level is None else f"{level:.4g}"
                 yield n, f"a protection_m of {said}, where the batch has {low:.4g} m"
 

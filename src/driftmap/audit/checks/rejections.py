@@ -70,16 +70,12 @@ def true_anchors(
 
     The map rests on so few that none may go, even if biased odometry disagrees with it. There is no telling
     only where the `false` anchors in use could have moved the map that far, and are no fewer. False `steps`
-    that no tag spans count as one such anchor.
+    that no tag spans count as one such anchor. Error bars must then cover the loser: see `false_anchors`.
     """
-    tables = {
-        kind: once(kind, table.where(~np.isin(table.target, disputed) | (kind is Kind.PRIOR)))
-        for kind in ANCHORS
-        if (table := suspects.good_aside.get(kind))
-    }
+    tables = true_losers(suspects, disputed)
     reached = {
-        kind: np.vstack([_reached(kind, x, solution, false), _reached(kind, x, solution, steps).any(axis=0)])
-        for kind, x in tables.items()
+        k: np.vstack([reached_by(false, k, x, solution), reached_by(steps, k, x, solution).any(axis=0)])
+        for k, x in tables.items()
     }
     losers = sum(each.sum(axis=1) for each in reached.values())  # By false anchor.
     for kind, aside in tables.items():
@@ -97,7 +93,16 @@ def true_anchors(
             yield f"rejects the true survey of tag {each.landmark}{away}"
 
 
-def _reached(kind: Kind, anchors: Table, solution: Solution, false: Protection) -> Bools:
+def true_losers(suspects: Suspects, two_placed: Ints) -> dict[Kind, Table]:
+    """The good priors and surveys that are set aside, but for surveys of those tags."""
+    return {
+        kind: once(kind, table.where(~np.isin(table.target, two_placed) | (kind is Kind.PRIOR)))
+        for kind in ANCHORS
+        if (table := suspects.good_aside.get(kind))
+    }
+
+
+def reached_by(false: Protection, kind: Kind, anchors: Table, solution: Solution) -> Bools:
     """By false anchor, and by one of these: whether the solution misfits it, but within the level."""
     factors = factors_of(kind, anchors, solution.variables, solution.centre)
     misses_m, [levels_m] = gaps_m(factors, solution), false.each_m(false.positions(factors.b.clip(0), MINE))

@@ -93,9 +93,18 @@ def sway_at_the_ends_m(log: Log, suspects: Suspects, solution: Solution, poses: 
 
 def false_steps(logs: Collection[Log], suspects: Suspects) -> dict[Kind, Table]:
     """Those in use, by the truth, that no tag spans."""
-    owners = [log for log in logs if Kind.ODOMETRY in suspects.false_kept and Kind.ODOMETRY in log.tables]
+    return _unspanned_among(logs, suspects.false_kept)
+
+
+def true_steps_aside(logs: Collection[Log], suspects: Suspects) -> Table | None:
+    """Those that are set aside, though they are true, and that no tag spans."""
+    return _unspanned_among(logs, suspects.good_aside).get(Kind.ODOMETRY)
+
+
+def _unspanned_among(logs: Collection[Log], some: dict[Kind, Table]) -> dict[Kind, Table]:
+    owners = [log for log in logs if Kind.ODOMETRY in some and Kind.ODOMETRY in log.tables]
     steps = (log.tables[Kind.ODOMETRY].where(_unspanned(log)) for log in owners)
-    return pooled([{Kind.ODOMETRY: kept} for x in steps if (kept := x.where(_among(x, suspects.false_kept)))])
+    return pooled([{Kind.ODOMETRY: found} for x in steps if (found := x.where(_among(x, some)))])
 
 
 def _unspanned(log: Log) -> Bools:

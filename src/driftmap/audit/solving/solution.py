@@ -8,7 +8,7 @@ from typing import ClassVar
 
 import numpy as np
 
-from driftmap.audit.solving.normal import Triangle
+from driftmap.audit.solving.normal import Triangle, packed
 from driftmap.audit.solving.problem import MINE, Variables
 from driftmap.audit.solving.ties import Rigid
 from driftmap.geometry import Group
@@ -17,6 +17,8 @@ from driftmap.model.beliefs import Estimates
 
 SOLVED_M = 5e-4  # After a step this short, the covariances too are right, to about 0.01% in sigma.
 SAMPLED_POSES = 500
+_LOOSE_M = 1e3
+_MOST_WORK = 1e9  # Variables times the factor's entries, which is some seconds.
 
 Function = Sequence[tuple[int, Floats]]  # A sum over variables of weights on their tangent vectors.
 
@@ -162,6 +164,23 @@ class Solution(Posterior):
     def outermost(self) -> Optimum:
         """Over as many of the variables as are at hand."""
         return self
+
+    def covariances(self, variables: Ints, origin: int) -> Floats:
+        """Within a frame that is itself loose by kilometres, they are small differences of huge marginals.
+
+        Rounding would decide those, so each is solved for by itself.
+        """
+        is_loose = self.marginals[origin].trace() > _LOOSE_M**2
+        if not is_loose or len(variables) * len(self.triangle.values) > _MOST_WORK:
+            return super().covariances(variables, origin)
+        own, for_origin = self.slopes(variables, origin)
+        covariances, triangle = np.zeros_like(own), self.triangle
+        for n in np.flatnonzero(variables != origin).tolist():
+            rows = zip(own[n], for_origin[n], strict=True)
+            spreads = (self._spread([(variables[n], a), (origin, b)]) for a, b in rows)
+            roots = np.array([triangle.whitened(packed(triangle.columns, each)) for each in spreads])
+            covariances[n] = roots @ roots.T
+        return covariances
 
     def joint(self, variables: Ints, origin: int) -> Floats:
         """The exact covariance of the variables together."""

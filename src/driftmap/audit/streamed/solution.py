@@ -10,7 +10,7 @@ from typing import ClassVar
 
 import numpy as np
 
-from driftmap.audit.checks.compare import LEAST_RATIO, Finding
+from driftmap.audit.checks.compare import LEAST_RATIO, POSE_STEP, Finding
 from driftmap.audit.solving.problem import UNKNOWN
 from driftmap.audit.solving.solution import Function, Optimum, Sharp, Solution
 from driftmap.audit.solving.ties import Rigid
@@ -24,7 +24,6 @@ from driftmap.audit.streamed.spread import Spread
 from driftmap.audit.suspects import Suspects
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 
 _SAMPLED_ROWS = (
     8_000_000  # Covariances solved for, times the closures' rows, each of which crosses to a desk.
@@ -43,7 +42,7 @@ class StreamedSolution(Solution):
     """
 
     method: ClassVar[str] = "streamed"
-    pose_step: ClassVar[int] = SNAPSHOT_POSE_STEP
+    pose_step: ClassVar[int] = POSE_STEP
 
     kept: Optimum  # Over all the kept poses too, as numbered in doubts. Its ties are not to be used.
     desks: Desks

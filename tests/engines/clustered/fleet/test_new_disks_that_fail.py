@@ -5,6 +5,7 @@ import pytest
 from driftmap.virtual.aims import new_drives
 from driftmap.virtual.trial import Trial
 from tests.engines.clustered.fleet.test_new_disks import Swap, drive, later, new_id_is_unused  # noqa: F401
+from tests.virtual.test_search import require_no_violation
 
 
 def with_archive_lost(*swap_of, poses, after_s, **more):
@@ -57,7 +58,7 @@ def more_of(swap):
 
 
 def test_the_first_drive_keeps_its_prior_though_the_outcast_replaced_the_conditional_that_held_it():
-    assert Trial(new_drives(7311), "clustered").run().violation is None
+    require_no_violation(new_drives(7311))
 
 
 def test_a_new_drive_that_won_by_a_wrong_clock_while_it_was_off_yields_once_it_measures():
