@@ -49,12 +49,13 @@ class Listening(VirtualFleet):
 
     def go_on_from(self, disks, used):
         """The robots stay down until the logs on those disks end. The listener has `used` so much by then."""
-        for robot in disks:
+        for robot in self.hosts:
             self.kill(robot)
         self.run_until(max(self.logs[x][disk.log[-1].last].t for x, disk in disks.items() if disk.log) + 1)
         self._ever_used = set(used)
         for robot, disk in disks.items():
             self.restore(robot, disk)
+        for robot in self.hosts:
             self.restart(robot)
 
     def judge(self):

@@ -12,6 +12,7 @@ TRIALS = [
     Trial("bare", "lossy", 1),
     Trial("priors", "courier", 1),
     Trial("priors", "shared", 1),
+    Trial("late", "live", 1),
 ]
 
 

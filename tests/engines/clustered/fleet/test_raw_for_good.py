@@ -171,7 +171,6 @@ def test_a_robot_that_gets_the_records_before_the_sums_loses_none(seed):
     assert_nothing_is_lost([*moments(table, 3, 0, 2, sums_last=True)])
 
 
-@open_bug("evidence is lost", "a pin in use is dropped for a new one")
 def test_nor_do_more_new_closures_beside_them_displace_any():
     table = Table(early_closures(4) | {3: []})
     table.run_for(LOOK_S)

@@ -41,7 +41,11 @@ def is_asking_again(fleet):
     return fleet.now_s > 50 and any(case.is_retiring and hasattr(case, "answer") for case in cases)
 
 
-ENDS = {"path_2d": has_withdrawn_path, "path_3d": awaits_a_sum, "closures": is_asking_again}
+ENDS = {
+    "retired_path_2d": has_withdrawn_path,
+    "retired_path_3d": awaits_a_sum,
+    "retired_closures": is_asking_again,
+}
 
 
 class CutShort(VirtualFleet):

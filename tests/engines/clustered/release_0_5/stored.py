@@ -14,7 +14,11 @@ from driftmap.robot.disk import MemoryDisk
 from driftmap.robot.sqlite_disk import SqliteDisk
 from tests.engines.clustered.contacts import mines
 
-SHIFTS = {"path_2d": (mines.closures, 1), "path_3d": (mines.sparse, 1), "closures": (mines.closures, 2)}
+SHIFTS = {
+    "retired_path_2d": (mines.closures, 1),
+    "retired_path_3d": (mines.sparse, 1),
+    "retired_closures": (mines.closures, 2),
+}
 
 
 def packed_folders(name):

@@ -15,7 +15,13 @@ def test_owners_go_on_with_the_shift_and_no_datagram_costs_the_listener_anything
 
 @pytest.mark.parametrize(
     ("name", "gone"),
-    [("path_2d", [1]), ("path_2d", [0, 1]), ("path_3d", [0]), ("closures", [0]), ("closures", [1])],
+    [
+        ("retired_path_2d", [1]),
+        ("retired_path_2d", [0, 1]),
+        ("retired_path_3d", [0]),
+        ("retired_closures", [0]),
+        ("retired_closures", [1]),
+    ],
     ids=str,
 )
 def test_survivors_keep_all_that_they_used_if_owners_never_return(name, gone):

@@ -1,0 +1,64 @@
+"""A relic stands in for successors that are missing. It must never keep out those that are all here.
+
+A choice takes relics by the strand, so one that is needed brings back its neighbours. If their successors
+have more, such as late sightings or new pins, that would leave the belief again.
+"""
+
+from collections.abc import Callable, Sequence
+from itertools import groupby
+
+from driftmap.engines.clustered.evidence.choosing import Chosen
+from driftmap.engines.clustered.evidence.raw import Item, brought_by
+from driftmap.engines.clustered.sums.coverage import Coverage, united, without_rows
+
+
+def without_outdone(
+    found: Chosen, live: Sequence[Item], relics: Sequence[Item], choose: Callable[[Sequence[Item]], Chosen]
+) -> tuple[Chosen, Sequence[Item]]:
+    """That choice and its relics; or one from fewer relics, if it uses all that and more."""
+    if not (owners := _owners_kept_out(found, live, relics)):
+        return found, relics
+    suspects = [x for x in relics if x.rows and x.owner in owners]
+    outdone = _outdone(suspects, live, choose(_less(relics, {*suspects})))
+    if outdone and _uses_more(other := choose(fewer := _less(relics, outdone)), found):
+        return other, fewer
+    return found, relics
+
+
+def _owners_kept_out(found: Chosen, live: Sequence[Item], relics: Sequence[Item]) -> set[int]:
+    """Those with a relic in use, and with a live record whose measurements or pins the choice lacks."""
+    owners = {x.owner for x in set(relics).intersection(found.items) if x.rows} if relics else set()
+    theirs = (x for x in live if x.owner in owners) if owners else ()
+    return {x.owner for x in theirs if not found.coverage.has_all(x.rows) or found.is_missed(x)}
+
+
+def _outdone(relics: list[Item], live: Sequence[Item], alone: Chosen) -> set[Item]:
+    """Those of which newer records have everything. `alone` is the choice that has none of those relics.
+
+    A newer record does not count if it shares a measurement with an older one that is still needed.
+    """
+    records = [list(items) for _, items in groupby(relics, lambda x: (x.owner, x.extent))]
+    rows = [united([x.account.ranges for x in items]) for items in records]
+    coverages, owners = [*map(Coverage.of, rows)], {x.owner for x in relics}
+    usable, live = alone.usable().rows(), [x for x in live if x.owner in owners]
+    needed: set[int] = set()
+    while True:
+        held_back = [x.account.ranges for x in live if any(coverages[n].meets(x.rows) for n in needed)]
+        newer, absent, more = without_rows(usable, united(held_back)), set(alone.absent), set()
+        for n in reversed(range(len(records))):
+            if len(without_rows(rows[n], newer)) or not absent.isdisjoint(brought_by(records[n])):
+                more.add(n)
+                if not any(coverages[older].meets(rows[n].tolist()) for older in needed if older < n):
+                    newer, absent = united([newer, rows[n]]), absent - brought_by(records[n])
+        if more <= needed:
+            return {x for n, items in enumerate(records) if n not in needed for x in items}
+        needed |= more
+
+
+def _uses_more(one: Chosen, other: Chosen) -> bool:
+    has_all = not len(without_rows(other.usable().rows(), one.usable().rows())) and one.absent <= other.absent
+    return has_all and (one.size() > other.size() or one.absent < other.absent)
+
+
+def _less(relics: Sequence[Item], some: set[Item]) -> list[Item]:
+    return [x for x in relics if x not in some]
