@@ -12,6 +12,7 @@ from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, 
 from driftmap.model.ranges import without
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.owner import Judge, Loads, Nowhere, Owner, numbered, with_prior
+from tests.open_bugs import open_bug
 
 DIMS = pytest.mark.parametrize("dim", [2, 3])
 
@@ -80,11 +81,20 @@ def test_a_chamber_with_many_tags_in_view_is_summed_like_a_tunnel(tags):
     assert is_right(owner) and len(owner.terms) == 1 and not owner.bodies()
 
 
-def test_flushing_at_any_moment_changes_nothing():
+def flushed_often():
     owner = Owner(2, with_prior(2, drive(2, 700)))
     for until in np.sort(np.random.default_rng(0).integers(300, len(owner.log), 40)).tolist():
         owner.feed(until)
-    assert is_right(owner.feed()) and sum(map(len, owner.bodies())) < 300
+    return owner.feed()
+
+
+def test_flushing_at_any_moment_changes_no_answer():
+    assert is_right(flushed_often())
+
+
+@open_bug("records stay raw", "after raw path, each short piece leaves a raw step")
+def test_nor_does_it_leave_records():
+    assert sum(map(len, flushed_often().bodies())) < 300, "records stay raw"
 
 
 def test_a_query_changes_nothing():

@@ -74,7 +74,7 @@ def test_a_robot_alone_on_an_old_disk_does_not_copy_its_stale_sum():
     )
     table.run_until(35.0)
     disks = [table.backup(robot) for robot in range(2)]
-    before = table.rest().snapshot(2)
+    before, stale = table.rest().snapshot(2), {old.sum for old in table.increments}
     for robot in range(2):
         table.restore(robot, disks[robot], feed_again=False)
         table.isolate(robot)
@@ -83,7 +83,7 @@ def test_a_robot_alone_on_an_old_disk_does_not_copy_its_stale_sum():
         more = located(1400, robot, start_m=2.0 * robot, at_once=False)[len(table.logs[robot]) :][:200]
         table.give(robot, [replace(m, t=table.now_s + 0.5 * n) for n, m in enumerate(more)])
     table.run_for(110.0)
-    assert not [new for new in table.increments[-20:] if new.absorbs]
+    assert stale and stale.isdisjoint(name for new in table.increments for name, _ in new.absorbs)
     assert lost(before, table.snapshot(2)) == {}
 
 

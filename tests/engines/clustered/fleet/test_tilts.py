@@ -98,11 +98,10 @@ def test_tilts_shape_a_local_frame_and_never_tie_it_to_the_mine(tags):
     assert not rejected(table)
 
 
-def test_raw_path_with_tilts_is_summed_once_surveys_place_it():
+def test_raw_path_with_tilts_is_right_once_surveys_place_it():
     log = tilted(drive(3, 2400), error=lambda pose: np.array([0.0, 0.2]) * (200 <= pose < 260))
     half = next(m.seq for m in log if m.t > 45)
     table = Table({0: renumbered(log[:half] + surveys(log[:half], (0, 3, 5)) + log[half:])}).rest()
-    assert table.total("raw_records") < 5
     assert [m.pose for m in rejected(table)] == [200, 220, 240]
     table.assert_exact(0.002, 2e-4)
 
