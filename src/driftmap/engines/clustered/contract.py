@@ -75,6 +75,7 @@ class Subject(IntEnum):
     UNCOUNTED = 9  # Nothing: how many closures of an earlier release pull at the owner's path.
     LINEAGE = 10  # A life and a count: which log it has.
     CAMERA = 12  # Nothing: what the owner has found of its camera.
+    FORMER = 15  # A checksum: a sum's boundary as it was before it came to need what no neighbour has.
 
 
 @dataclass(frozen=True, slots=True)

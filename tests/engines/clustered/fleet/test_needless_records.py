@@ -21,7 +21,7 @@ def starve_boundaries(monkeypatch, table, start_s, end_s):
         met = holdings._taken.copy()
         for name in names:
             met.release(holdings.sums[name].account(BOUNDARY).ranges.tolist())
-        return names, met
+        return {name: [] for name in names}, met
 
     monkeypatch.setattr(Holdings, "_settle_needs", settle_needs)
 

@@ -9,7 +9,6 @@ from tests.engines.clustered.fleet.table import Table, demo
 from tests.engines.clustered.fleet.test_lost_start import LOST_START
 from tests.engines.clustered.fleet.test_raw_for_good import raw_pieces
 from tests.engines.clustered.fleet.test_restarts_leave_nothing import SMALL
-from tests.open_bugs import open_bug
 
 LONG = LOST_START | {"duration_s": 360, "rates.poses_per_s": 10, "rates.closures_per_min": 4}
 
@@ -40,7 +39,6 @@ def test_it_joins_its_place():
     assert not sealed(table)
 
 
-@open_bug("evidence is lost", "a boundary that has grown is out until all that it needs has come")
 def test_but_not_while_a_robot_is_away_with_its_records():
     table = restarted_beside_one_peer()
     table.isolate(2)

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.evidence.evidence import Choice
+from driftmap.engines.clustered.sums.held import SIDES
 from driftmap.engines.clustered.sums.holdings import Side
 from driftmap.engines.clustered.sums.shape import SAME_PLACE_M, Shape
 from driftmap.gaussian import coordinates
@@ -73,6 +74,7 @@ def reassignments(choice: Choice, places: Sequence[Places]) -> list[tuple[Ints, 
         hosts = {
             term.shape(term.term_side): host
             for (name, side), host in each.hosts.items()
+            if side in SIDES
             for term in sums[name].lifted[side]
             if (term.name, term.term_side) in in_use
         }

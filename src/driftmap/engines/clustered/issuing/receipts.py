@@ -24,7 +24,7 @@ from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.evidence.relics import Relics
 from driftmap.engines.clustered.issuing.second_places import SecondPlaces
 from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
-from driftmap.engines.clustered.sums.held import SIDES, HeldSum
+from driftmap.engines.clustered.sums.held import FORMER, SIDES, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.keeping import CUSTODIANS_TURN, KeptTerms
 from driftmap.engines.clustered.wire.sums import Rows
@@ -56,6 +56,7 @@ class Overlaps:
         items += [x.account.ranges for x in passed if x.owner in owners and choice.coverage.meets(x.rows)]
         sides = {(name, side) for name in holdings.sums for side in SIDES} - useless - {*choice.sides}
         unused = [(holdings.sums[name], holdings.sums[name].account(side).ranges) for name, side in sides]
+        unused = [(held, without_rows(rows, held.account(FORMER).ranges)) for held, rows in unused]
         used, doubled, lacking = choice.coverage.rows(), list[Ints](), list[Ints]()
         self.annulled = Coverage.of_all([without_rows(rows, used) for rows in void])
         # A sum that an outcast has added to doubles nothing. Its other terms are all that is wanted of it.

@@ -22,6 +22,7 @@ LINEAGE_TOPIC = topic_of(Subject.LINEAGE, 2)
 TESTIMONY_TOPIC = LINEAGE_TOPIC + 1  # Neither has a dimension.
 INHERITED_TOPICS = topic_of(Subject.INHERITED, 2), topic_of(Subject.INHERITED, 3)
 RELIC_TOPICS = topic_of(Subject.RELIC, 2), topic_of(Subject.RELIC, 3)
+FORMER_TOPICS = topic_of(Subject.FORMER, 2), topic_of(Subject.FORMER, 3)
 CAMERA_TOPICS = topic_of(Subject.CAMERA, 2), topic_of(Subject.CAMERA, 3)
 VOID_TOPICS = topic_of(Subject.VOID, 2), topic_of(Subject.VOID, 3)
 RECEIPT_TOPICS = topic_of(Subject.RECEIPT, 2), topic_of(Subject.RECEIPT, 3)

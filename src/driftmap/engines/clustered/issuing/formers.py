@@ -1,0 +1,64 @@
+"""Keeps the formers of `sums/formers.py` across restarts, and shares them with the robot's group.
+
+The archive has only the newest version of a sum, so a former is kept in the notes. What its boundary lacks
+nearly always comes within moments. If no neighbour has that, one holder floods the former, so that a whole
+group uses the same evidence. None does while it is measuring, when nobody waits for the group to agree.
+"""
+
+from collections.abc import Mapping
+from math import inf
+
+from driftmap.engines.clustered.contract import Draft, Subject
+from driftmap.engines.clustered.evidence.relics import TURN_S, wait_for_turn_s
+from driftmap.engines.clustered.sums.company import Company
+from driftmap.engines.clustered.sums.formers import Former
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.wire.kept import number_of
+from driftmap.model.messages import Change, Record
+
+NOTE = b"former"
+
+
+class KeptFormers:
+    def __init__(self, dim: int, holdings: Holdings, notes: Mapping[bytes, bytes]) -> None:
+        self._holdings, self._prefix = holdings, NOTE + bytes([dim])
+        self._noted = {Former(notes[key]) for key in notes if key.startswith(self._prefix)}
+        self._flooded: dict[Record, Former] = {}
+        self._unshared_s: dict[Former, float] = {}  # Since when it has been in use here alone.
+        self.wake_s = inf
+        holdings.add_formers(self._noted)
+
+    def absorb(self, change: Change) -> None:
+        """Of the records that have formers, the robot's own included."""
+        for record in change.removed:
+            self._flooded.pop(record, None)
+        new = {record: Former(record.body) for record in change.added if record.body}
+        self._flooded |= new
+        self._holdings.add_formers(new.values())
+
+    def step(self, company: Company, is_at_rest: bool, now_s: float) -> list[Draft]:
+        """Floods those whose turn has come, and withdraws those that it no longer uses."""
+        in_use = self._holdings.formers_in_use()
+        may_flood = is_at_rest and company.in_sync and len(company.hops) > 1
+        unshared = in_use.difference(self._flooded.values()) if may_flood else set()
+        self._unshared_s = {x: self._unshared_s.get(x, now_s) for x in sorted(unshared, key=_number)}
+        wait_s = TURN_S + wait_for_turn_s(company) if unshared else 0.0
+        due_s = {former: since_s + wait_s for former, since_s in self._unshared_s.items()}
+        self.wake_s = min((when_s for when_s in due_s.values() if now_s < when_s), default=inf)
+        own = (former for record, former in self._flooded.items() if record.owner == company.own[0])
+        withdrawn = [_draft(former, b"") for former in own if former not in in_use]
+        return withdrawn + [_draft(former, former.body) for former in due_s if now_s >= due_s[former]]
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        self._holdings.forget_spent_formers()
+        kept = set(self._holdings.formers)
+        changed, self._noted = kept ^ self._noted, kept
+        return {self._prefix + _number(x).to_bytes(8): x.body if x in kept else None for x in changed}
+
+
+def _number(former: Former) -> int:
+    return number_of(former.body)
+
+
+def _draft(former: Former, body: bytes) -> Draft:
+    return Draft(Subject.FORMER, _number(former), _number(former), body)
