@@ -19,9 +19,13 @@ def test_a_newcomer_gets_no_id_that_a_closure_names(tmp_path):
         assert (fleet.add(), fleet.add(1)) == (4, 1)
 
 
-def test_a_fleet_does_not_resume_on_a_log_that_has_been_given_another_id(tmp_path):
+@pytest.mark.parametrize("was_added", [False, True])
+def test_a_fleet_does_not_resume_on_a_log_that_has_been_given_another_id(tmp_path, was_added):
     day = record(tmp_path / "day", {0: drive(0), 1: drive(1)})
     work(tmp_path / "out", day, finished=False, settle_s=None)
+    if was_added:
+        begin(tmp_path / "out", day, settle_s=None).manifest.note_added(7, [0])
+        (tmp_path / "out/robots/7").mkdir()
     (day / "robots/1.jsonl").rename(day / "robots/7.jsonl")
     with pytest.raises(InputError, match="were fed other measurements"):
         begin(tmp_path / "out", day, settle_s=None)

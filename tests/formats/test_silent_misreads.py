@@ -12,10 +12,11 @@ from driftmap.formats import open_source
 from tests.robot.toy import odometry, prior
 
 
-@pytest.mark.parametrize(("first", "again"), [(0, 1), (100, 0)])
-def test_pose_ids_that_restart_at_another_than_the_first_are_refused(tmp_path, first, again):
+@pytest.mark.parametrize(("first", "again", "stop_s"), [(0, 1, 0), (100, 0, 0), (0, 1, 300)])
+def test_pose_ids_that_restart_at_another_than_the_first_are_refused(tmp_path, first, again, stop_s):
     starts = [*range(first, first + 40), *range(again, again + 60)]
     log = [prior(pose=first), *(odometry(seq, pose, pose + 1) for seq, pose in enumerate(starts, 1))]
+    log[20:] = [item | {"t": item["t"] + stop_s} for item in log[20:]]
     (tmp_path / "robots").mkdir()
     (tmp_path / "robots/0.jsonl").write_text("\n".join(map(json.dumps, log)))
     with pytest.raises(InputError, match="line 42"):

@@ -33,6 +33,7 @@ class Timeline:
         self.path, self._robot, self._notes = path, robot, notes
         self.first_s, self.first_line, self.last_s = math.inf, 0, -math.inf
         self._first_pose, self._newest_pose, self._newest_pose_s = -1, -1, -math.inf
+        self._period_s = math.inf  # Between the last two poses. A stop lengthens either this or the mean.
         self._poses, self._old_end = 0, -1  # The second is where the last step between old poses ended.
         self._return: tuple[int, Odometry] | None = None  # The last step and its line, if it began anew.
 
@@ -75,7 +76,7 @@ class Timeline:
         """
         if max(first.from_, first.to) != min(second.from_, second.to):
             return False
-        period_s = (self._newest_pose_s - self.first_s) / self._poses
+        period_s = min(self._period_s, (self._newest_pose_s - self.first_s) / self._poses)
         is_later = first.t > self._newest_pose_s and second.t - first.t > period_s / 2
         return is_later or self._first_pose in (first.from_, first.to)
 
@@ -99,6 +100,7 @@ class Timeline:
                 raise error_at(self.path, line, f"{jump}: was the clock set? Give all times on one clock")
             if t < self._newest_pose_s:
                 self._notes.add(f"{self.path}, line {line}", "the clock steps back; the map is not affected")
+            self._period_s = abs(t - self._newest_pose_s)
             self._newest_pose, self._newest_pose_s, self._poses = pose, t, self._poses + 1
 
     def finish(self) -> None:

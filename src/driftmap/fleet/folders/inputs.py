@@ -115,8 +115,8 @@ def has_fed(source: Source, folder: RunFolder) -> bool:
 
 def replaces_a_robot(source: Source, folder: RunFolder, added: Collection[int]) -> bool:
     """Whether the input has a new robot, and lacks one that it fed, whose evidence the fleet still has."""
-    here = {int(disk.name) for disk in folder.disks() if disk.name.isdecimal()}
-    gone = here.difference(source.robots, added)
+    here = {int(disk.name) for disk in folder.disks() if disk.name.isdecimal()}.difference(added)
+    gone = here.difference(source.robots)
     return not here.issuperset(source.robots) and any(marked_in(folder.disk(robot)) >= 0 for robot in gone)
 
 
