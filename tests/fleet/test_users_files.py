@@ -58,7 +58,7 @@ def test_a_runs_own_receipts_go(fleet, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "name", ["robots/0.backup/log.sqlite", "input/three/robots/0.jsonl", "earlier/notes"]
+    "name", ["robots/0.backup/log.sqlite", "input/three/robots/0.jsonl", "earlier/notes", "map.g2o"]
 )
 def test_overwrite_stops_at_one_that_is_in_its_way(fleet, tmp_path, name):
     file = put(fleet / name)

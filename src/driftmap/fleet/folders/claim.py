@@ -135,7 +135,7 @@ class Claim:
         A first `run` on one machine is timed from its start, and can be made again. A further shift can't.
         """
         run, plan, folder = self._run, self._plan, self._folder
-        if not run or (run.plan.fingerprint, run.index) != (plan.fingerprint, self._index):
+        if not (run and run.has_plan(plan) and run.index == self._index):
             return None
         is_unaudited = run.in_audit and not folder.report.exists()
         if run.finished and not (plan.after and is_unaudited):
@@ -147,13 +147,13 @@ class Claim:
                 return None
             assert isinstance(kept, FurtherShift)
             if not _is_gone(plan.input):  # Else the copy will do.
-                given = FurtherShift(run.as_begun(plan).open(), kept.earlier, folder, False)
-                if not (is_same_day(given.today, kept.today) and has_fed(given, folder)):
+                given = run.as_fed(plan, lambda day: FurtherShift(day, kept.earlier, folder, False))
+                if not (is_same_day(today(given), kept.today) and has_fed(given, folder)):
                     return None
             return kept
         if not self._has_begun or (plan.settle_s is not None and len(plan.hosts) == 1):
             return None
-        source = run.as_begun(plan).open()
+        source = run.as_fed(plan)
         if not has_fed(source, folder) or replaces_a_robot(source, folder, run.added):
             raise InputError(
                 f"the robots in {folder.path} were fed other measurements than {plan.input} now holds. For a "
@@ -169,7 +169,7 @@ class Claim:
             raise InputError(f"{plan.input} is part of the run that would be overwritten; change --out")
         if plan.after and not self._in_place and folder.owns(Path(plan.after)):
             raise InputError(f"{plan.after} is part of the run that would be overwritten; change --out")
-        if run and not self._in_place and (strays := folder.strays(run.copies())):
+        if run and not self._in_place and (strays := run.strays()):
             raise InputError(f"{strays[0]} is no part of the run there; move it away, or change --out")
         if not (run and self._has_begun):
             return
@@ -191,9 +191,11 @@ class Claim:
             last = Manifest(before)
             self._require_same_fleet(last, before)
             earlier = shifts_before(before) if last.plan.after else None
+            renaming = None
             try:
                 source: Source | None = kept_source(before)
             except RemadeError as error:
+                renaming = error.renaming
                 if (source := error.left) and isinstance(self.source, Shift) and not today(source).truth([]):
                     raise InputError(f"{error}, so it may be another mine; start a new fleet") from None
             except InputError:  # The disks are what counts.
@@ -202,7 +204,9 @@ class Claim:
             def checked(
                 used: dict[int, int], differing: Collection[int] = ()
             ) -> tuple[Succession, FurtherShift]:
-                succession = Succession(before, earlier, source, used, last.lead_s, differing, last.about)
+                succession = Succession(
+                    before, earlier, source, used, last.lead_s, differing, last.about, renaming
+                )
                 shift = FurtherShift(
                     self.source, succession.earlier, self._folder, self._plan.seed is not None
                 )

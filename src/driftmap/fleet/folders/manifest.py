@@ -5,18 +5,19 @@ import importlib.metadata
 import itertools
 import shlex
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.folders.inputs import has_fed, has_nearly_fed
-from driftmap.fleet.folders.shifts import Earlier, FurtherShift, today
+from driftmap.fleet.folders.shifts import Earlier, FurtherShift, day_of, today
 from driftmap.fleet.folders.succession import kept_earlier
 from driftmap.fleet.plan import Plan
 from driftmap.fleet.roster import Roster, claim_of
 from driftmap.formats.data_set import DataSet
+from driftmap.formats.export import Renaming
 from driftmap.formats.g2o import truths_beside
 from driftmap.formats.recording import About, about
 from driftmap.model.errors import InputError
@@ -25,17 +26,23 @@ from driftmap.model.source import FaultEvent, Source, Truth, truth_about
 from driftmap.robot.sqlite_disk import read_log
 from driftmap.world import Shift
 
+# The settings that read a g2o file as releases before 0.5.0 did.
+_OLD_READING = {"rotation_noise": "vector", "sightings": "trusted", "lone_edges": "odometry"}
+
 
 class RefilledError(InputError):
     """An input that was too large to copy is no longer what the run was fed."""
 
 
 class RemadeError(InputError):
-    """This release makes another day of the input than the run was fed. `left` is what still holds of it."""
+    """This release makes another day of the input than the run was fed.
 
-    def __init__(self, message: str, left: Source | None = None) -> None:
+    `left` is what still holds of that day, and `renaming` has the ids that the robots know.
+    """
+
+    def __init__(self, message: str, left: Source | None, renaming: Renaming) -> None:
         super().__init__(message)
-        self.left = left
+        self.left, self.renaming = left, renaming
 
 
 class _Unmade:
@@ -116,6 +123,41 @@ class Manifest:
             if kept["mine"]["centre_lines"] and "along" not in kept["tags"]:
                 return msgspec.structs.replace(plan, overrides=plan.overrides | {"tags.along": "tunnels"})
         return plan
+
+    @property
+    def is_older(self) -> bool:
+        return self.release != importlib.metadata.version("driftmap")
+
+    def has_plan(self, plan: Plan) -> bool:
+        """It may spell out how the run's release read a file."""
+
+        def fingerprint(each: Plan) -> str:
+            spelt = _OLD_READING | each.overrides if self.is_older else each.overrides
+            return msgspec.structs.replace(each, overrides=spelt).fingerprint
+
+        return fingerprint(self.as_begun(plan)) == fingerprint(self.as_begun(self.plan))
+
+    def as_fed(self, plan: Plan, whole: Callable[[Source], Source] = lambda day: day) -> Source:
+        """That input, read as the run's release did if the logs show how. `whole` adds the shifts before."""
+        source = whole((plan := self.as_begun(plan)).open())
+        if not (self.is_older and isinstance(today(source), DataSet)) or has_fed(source, self._folder):
+            return source
+        unset = [pair for pair in _OLD_READING.items() if pair[0] not in plan.overrides]
+        choices = (some for count in range(len(unset)) for some in itertools.combinations(unset, count + 1))
+        with contextlib.suppress(InputError):  # Other formats have no such settings.
+            for settings in map(dict, choices):
+                older = whole(msgspec.structs.replace(plan, overrides=plan.overrides | settings).open())
+                if has_fed(older, self._folder):
+                    return older
+        return source
+
+    def strays(self) -> list[Path]:
+        """What users have put where the next run would replace it. Only `run` on a data set writes a map."""
+        folder, kept = self._folder, Path(self.kept_plan().input or "")
+        is_made = kept.name == "scenario.json" or (kept / "robots").is_dir()
+        has_no_map = self.plan.settle_s is None or is_made or not self.finished
+        maps = [folder.path / "map.g2o"] if has_no_map else []
+        return [*folder.strays(self.copies()), *filter(Path.exists, maps)]
 
     def copies(self) -> list[Path]:
         """What `save_input` has put in `input/`."""
@@ -226,17 +268,18 @@ def kept_source(folder: RunFolder) -> Source:
     """The input of the run in this folder, with the shifts before it."""
     run = Manifest(folder)
     plan = run.kept_plan()
-    day = plan.open()
     earlier = None if plan.after is None else shifts_before(folder)
-    source = FurtherShift(day, earlier, folder, False) if earlier else day
-    is_older = run.release != importlib.metadata.version("driftmap")
-    if is_older and isinstance(day, DataSet | Shift) and not has_fed(source, folder):
+    source = run.as_fed(plan, lambda day: FurtherShift(day, earlier, folder, False) if earlier else day)
+    day = today(source)
+    if run.is_older and isinstance(day, DataSet | Shift) and not has_fed(source, folder):
         left: Source | None = None
         if isinstance(made := today(source), Shift):
             left = _Unmade(made, _truth_of(source, folder))
             left = FurtherShift(left, earlier, folder, False) if earlier else left
         raise RemadeError(
-            f"release {run.release} made other measurements of {day.name} than this one does", left
+            f"release {run.release} made other measurements of {day.name} than this one does",
+            left,
+            day_of(source).renaming(),
         )
     is_named = plan.input is not None and not Path(plan.input).is_relative_to(folder.input)
     if is_named and not isinstance(day, Shift) and not has_fed(source, folder):

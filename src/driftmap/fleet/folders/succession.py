@@ -20,6 +20,7 @@ from driftmap.fleet.folder import RunFolder, copy_disk
 from driftmap.fleet.folders.likeness import Likeness, moved_tags, repeat_in
 from driftmap.fleet.folders.shifts import Earlier, FurtherShift, Past, day_of, today
 from driftmap.fleet.plan import Waiting
+from driftmap.formats.export import Renaming
 from driftmap.formats.recording import About, about
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey, encodable, encode_batch
@@ -64,8 +65,8 @@ class Succession:
 
     `before` is the shifts before the last, and `last` that one's input, if it can still be read. `used` is
     how many `seq`s robots are known to have used. `lead_s` is that of the last shift's clock. The logs of the
-    `differing` robots are not what they have shared, and count for nothing. `noted` is what is known of
-    the last input without it.
+    `differing` robots are not what they have shared, and count for nothing. `noted` and `renaming` are what
+    is known of the last input without it.
     """
 
     def __init__(
@@ -77,6 +78,7 @@ class Succession:
         lead_s: float = 0.0,
         differing: Collection[int] = (),
         noted: About | None = None,
+        renaming: Renaming | None = None,
     ) -> None:
         self._folder, self._last, self._used, self._differing = folder, last, used, differing
         self._before = before or Earlier(0, {}, 0.0, 0.0, None, [], None, recorded=False)
@@ -84,7 +86,7 @@ class Succession:
         robots = sorted({*on_disks, *self._before.robots, *used})
         logs = zip(robots, in_parallel(self._read, robots, core_count()), strict=True)
         self._logs = {robot: log for robot, log in logs if log.past.used or robot in on_disks}
-        self.earlier = self._summary(lead_s, about(last) if last else noted)
+        self.earlier = self._summary(lead_s, about(last) if last else noted, renaming)
 
     def sound(self) -> list[int]:
         """The robots that have a disk to start on."""
@@ -142,7 +144,7 @@ class Succession:
         except DamagedLogError:
             return
 
-    def _summary(self, lead_s: float, known: About | None) -> Earlier:
+    def _summary(self, lead_s: float, known: About | None, renaming: Renaming | None) -> Earlier:
         before, logs, day = self._before, self._logs, self._last and today(self._last)
         pasts = {robot: log.past for robot, log in logs.items()}
         seeds, mine, recorded = before.seeds, before.mine, before.recorded
@@ -171,7 +173,7 @@ class Succession:
             about=msgspec.structs.replace(known, start_s=0.0) if known else before.about,
             clocks_s=before.clocks_with(day or known),
             lead_s=max(lead_s, before.lead_s),
-            renaming=day_of(self._last).renaming() if self._last else before.renaming,
+            renaming=day_of(self._last).renaming() if self._last else renaming or before.renaming,
             edition=1,
             has_frame=before.has_frame or any(log.likeness.is_anchored for log in logs.values()),
         )

@@ -14,6 +14,7 @@ from driftmap.engines.clustered.path.raw import checksum
 from driftmap.engines.clustered.path.store import ReadLog, Store, read_ranges
 from driftmap.engines.clustered.wire import pieces, singles
 from driftmap.engines.clustered.wire.singles import Form, Single
+from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.measurements import Measurement, PosePrior, Start
 from driftmap.model.ranges import ranges_of, within, without
@@ -26,6 +27,18 @@ def first_misplaced(some: Iterable[Measurement], summed: Ints) -> int | None:
     """
     seqs = np.array([m.seq for m in some if isinstance(m, Start | PosePrior)], dtype=np.int64)
     return min(seqs[within(summed, seqs)].tolist(), default=None)
+
+
+def is_single_of(group: Group, said: Single, measured: Measurement) -> bool:
+    """Its peer may have been given a new id."""
+    (logged,) = singles.of_draft(group, singles.draft(group, [measured], 0.0))
+    if (said.form, said.pose, said.seen) != (logged.form, logged.pose, logged.seen):
+        return False
+    # Another machine may round the last bit the other way.
+    return said.form == Form.START or bool(
+        (np.abs(said.value - logged.value) <= 2 * singles.value_steps(said.root)).all()
+        and np.allclose(said.root, logged.root, rtol=0, atol=1e-3 * np.abs(said.root).max(axis=0))
+    )
 
 
 class EarlierRecords:
@@ -68,16 +81,7 @@ class EarlierRecords:
         return self._looked_at[2]
 
     def _has_single(self, said: Single) -> bool:
-        """Its peer may have been given a new id."""
-        group, measured = self._store.group, self._read_log(said.seq, said.seq)
-        (logged,) = singles.of_draft(group, singles.draft(group, measured, 0.0))
-        if (said.form, said.pose, said.seen) != (logged.form, logged.pose, logged.seen):
-            return False
-        # Another machine may round the last bit the other way.
-        return said.form == Form.START or bool(
-            (np.abs(said.value - logged.value) <= 2 * singles.value_steps(said.root)).all()
-            and np.allclose(said.root, logged.root, rtol=0, atol=1e-3 * np.abs(said.root).max(axis=0))
-        )
+        return is_single_of(self._store.group, said, *self._read_log(said.seq, said.seq))
 
     def _has_piece(self, piece: RawPiece, last_seq: int) -> bool:
         """Its checksum is of the whole, so until the log has all of it, only the seqs are compared."""
