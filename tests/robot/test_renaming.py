@@ -139,3 +139,19 @@ def test_a_kill_at_any_point_leaves_one_whole_log_and_the_command_can_be_repeate
         rename(folder, 7, ClusteredEngine)
         assert (list(read_log(folder)), list(read_log(folder / "robot-0"))) == (after, before)
     assert owners == {0, 7}
+
+
+def test_the_new_log_is_drafted_beside_a_linked_one(stalled, tmp_path, monkeypatch):
+    folder, elsewhere, move = shutil.copytree(stalled[1], tmp_path / "disk"), tmp_path / "elsewhere", os.replace
+    elsewhere.mkdir()
+    for file in folder.glob("log.sqlite*"):
+        file.rename(elsewhere / file.name)
+    (folder / "log.sqlite").symlink_to(elsewhere / "log.sqlite")
+
+    def within_one_file_system(source, target):
+        assert source.is_relative_to(elsewhere.resolve()) == target.is_relative_to(elsewhere.resolve())
+        move(source, target)
+
+    monkeypatch.setattr(os, "replace", within_one_file_system)
+    rename(folder, 7, ClusteredEngine)
+    assert (folder / "log.sqlite").is_symlink() and owner_of(folder) == 7
