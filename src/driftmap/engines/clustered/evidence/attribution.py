@@ -48,16 +48,20 @@ class Attribution:
         self._group = group
         self._made: dict[tuple[Item, int], Item] = {}  # So that equal evidence is the same claims.
 
-    def decided(self, contested: Sequence[Item], drives: Drives, belief: Belief) -> dict[Item, Item]:
-        """What stands for each of those that doesn't stay out. The belief has none of them."""
-        readings = _readings(self._group, contested, drives, belief)
-        made, self._made, decided = self._made, {}, {}
+    def decided(
+        self, contested: Sequence[Item], drives: Drives, choice: Choice, belief: Belief
+    ) -> dict[Item, Item | None]:
+        """What stands for each of those, if anything. The choice and its belief have none of them."""
+        readings, rejected = _readings(self._group, contested, drives, belief), _rejected_in(choice)
+        made, self._made, decided = self._made, {}, dict[Item, Item | None].fromkeys(contested)
         for item in contested:
             peer, pose = _factor_of(item).poses[0]
-            ids = drives.ids_for(peer, pose)
-            if (meant := _meant(ids, readings[item], peer in drives.unnamed)) is not None:
-                decided[item] = self._made[item, meant] = made.get((item, meant)) or _sent_to(item, meant)
-            elif all(x in readings[item] and readings[item][x].is_refuted for x in ids):
+            ids, found = drives.ids_for(peer, pose), readings[item]
+            meant, is_appeal = _meant(ids, found, peer in drives.unnamed), rejected.has_all(item.rows)
+            if meant is not None and (found[meant].fits or not is_appeal):
+                read = self._made[item, meant] = made.get((item, meant)) or _sent_to(item, meant)
+                decided[item] = _on_appeal(read) if is_appeal else read
+            elif not is_appeal and all(x in found and found[x].is_refuted for x in ids):
                 rejection = item.account._replace(listed_rejected=item.account.ranges)
                 decided[item] = replace(item, account=rejection, claims=())
         return decided
@@ -69,23 +73,21 @@ def contested_among(items: Iterable[Item], drives: Drives) -> list[Item]:
     return [item for item in items if (named := peers_pose(item)) and drives.is_contested(*named)]
 
 
-def on_appeal(decided: Mapping[Item, Item | None], choice: Choice) -> dict[Item, Item | None]:
-    """What stands for those that the choice has as rejected. They cover nothing more."""
+def _rejected_in(choice: Choice) -> Coverage:
     accounts = [choice.holdings.sums[name].account(side) for name, side in choice.sides]
-    rejected = Coverage.of_all([x.rejected for x in (*accounts, *(item.account for item in choice.items))])
-    upheld: dict[Item, Item | None] = {}
-    for item, read in (pair for pair in decided.items() if rejected.has_all(pair[0].rows)):
-        upheld[item] = None
-        if read and read.new_peer is not None:
-            upheld[item] = replace(
-                Item.of(item.owner, None, Account.empty(), read.claims), new_peer=read.new_peer
-            )
-    return upheld
+    return Coverage.of_all([x.rejected for x in (*accounts, *(item.account for item in choice.items))])
+
+
+def _on_appeal(item: Item) -> Item:
+    """It covers nothing, since a sum has its seq as rejected: see `issuing/appeals.py`."""
+    return replace(
+        Item.of(item.owner, None, Account.empty(), item.claims), new_peer=item.new_peer, is_appeal=True
+    )
 
 
 def overruled(choice: Choice, belief: Belief) -> Ints:
     """Rows of robot, first seq and last seq: the rejections that the belief has set aside."""
-    appeals = (item.claims[0] for item in choice.items if item.new_peer is not None and not item.size)
+    appeals = (item.claims[0] for item in choice.items if item.is_appeal)
     used = (claim.name for claim in appeals if claim not in belief.rejected and claim not in belief.waiting)
     return np.array(sorted({(robot, seq, seq) for robot, _, seq, _ in used}), dtype=np.int64).reshape(-1, 3)
 

@@ -1,7 +1,7 @@
 """Closures that one drive has rejected, and that may mean another which has had the same id.
 
 A rejection is in a sum for good. So the owner floods such a closure as measured too, and a belief uses it in
-spite of the rejection if it goes to a drive with a new id: see `evidence/attribution.py`.
+spite of the rejection if it fits just one of the drives: see `evidence/attribution.py`.
 """
 
 import numpy as np
