@@ -142,7 +142,11 @@ def test_a_kill_at_any_point_leaves_one_whole_log_and_the_command_can_be_repeate
 
 
 def test_the_new_log_is_drafted_beside_a_linked_one(stalled, tmp_path, monkeypatch):
-    folder, elsewhere, move = shutil.copytree(stalled[1], tmp_path / "disk"), tmp_path / "elsewhere", os.replace
+    folder, elsewhere, move = (
+        shutil.copytree(stalled[1], tmp_path / "disk"),
+        tmp_path / "elsewhere",
+        os.replace,
+    )
     elsewhere.mkdir()
     for file in folder.glob("log.sqlite*"):
         file.rename(elsewhere / file.name)

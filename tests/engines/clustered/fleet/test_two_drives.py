@@ -5,9 +5,11 @@ import pytest
 
 from driftmap.model.measurements import Closure, PosePrior, Start
 from driftmap.model.source import FaultEvent
+from tests.engines.clustered.fleet.contact import moments
 from tests.engines.clustered.fleet.table import Logs, Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure
 from tests.engines.clustered.fleet.test_new_disks import KINDS, drive, later
+from tests.open_bugs import open_bug
 
 OWNER, SECOND, SPARE = 3, 7, 8
 STARTS_M = {0: 0.0, SECOND: 6.0, OWNER: 3.0}  # All drive 0.1 m a pose.
@@ -126,3 +128,33 @@ def test_the_end_of_a_backup_that_only_the_new_drives_life_shared_stays_in_the_m
     table.logs |= {0: backup, SECOND: new}
     table.restart(SECOND)
     table.rest().assert_exact()
+
+
+@open_bug("true closures are not in use", "only the owner has a closure that was rejected")
+def test_closures_that_the_wrong_drive_has_rejected_come_back_though_their_owner_is_dead():
+    meant = dict.fromkeys((40, 80, 120), 0)
+    table = mixed_up(meant)
+    table.destroy(OWNER)
+    renamed(table, 0, SPARE, 0)
+    table.heal()
+    assert peers_of(table.rest()) == dict.fromkeys(meant, SPARE), "true closures are not in use"
+
+
+@open_bug("closures to the second drive are used", "an outcast has no poses to test them against")
+def test_nor_is_a_closure_guessed_before_the_rename():
+    table = mixed_up(dict.fromkeys((40, 80, 120), SECOND), "raw", has_priors=False)
+    table.kill(SECOND)
+    table.heal()
+    assert peers_of(table.rest()) == {}, "closures to the second drive are used"
+
+
+@open_bug("it uses the drive under its old id", "a sum may arrive before the word that casts its author out")
+def test_a_robot_that_is_catching_up_never_uses_a_renamed_drives_old_sums():
+    table = Table({0: drive(200, 1), OWNER: drive(200, 2, 3.0), SECOND: [], SPARE: []}).rest()
+    renamed(table, 0, SECOND, 0)
+    table.isolate(SPARE)
+    for seed in 1, 3, 5:
+        table.wipe(SPARE)
+        table.restart(SPARE)
+        snapshots = moments(table, SPARE, OWNER, seed)
+        assert not any(0 in x.evidence.included for x in snapshots), "it uses the drive under its old id"

@@ -5,6 +5,7 @@ import pytest
 from driftmap.model.errors import InputError
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, drive, later, new_id_is_unused  # noqa: F401
+from tests.open_bugs import open_bug
 
 STRANGER = 3
 
@@ -116,3 +117,9 @@ def test_a_vehicle_that_a_wrong_clock_has_displaced_gets_its_id_back():
     assert "Restart it" in table.status(0).reason
     table.reboot(0)
     table.rest().assert_exact()
+
+
+@open_bug("it has been displaced", "by its clock, the newcomer had company first")
+def test_nor_does_a_wrong_clock_stop_the_running_vehicle_meanwhile():
+    meet(table := apart(clock_s=-1e9), "from afar")
+    assert table.status(0).state != "stalled", "it has been displaced"
