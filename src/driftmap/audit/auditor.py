@@ -90,7 +90,7 @@ class Auditor:
 
         `unlogged` is as in `Observations`. `renamed` has the old id of each drive that was given a new one.
         """
-        self._unlogged, self._renamed = unlogged or {}, renamed or {}
+        self._unlogged, self._renamed = unlogged or {}, {} if renamed is None else renamed
         self._read, self._workers, self.limits = logs, workers, limits or Limits()
         self._say = progress or (lambda _: None)
         self.truths: Truths = (

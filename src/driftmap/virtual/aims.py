@@ -10,6 +10,7 @@ from driftmap.model.measurements import Survey
 from driftmap.virtual.schedule import Episode, schedule_for
 from driftmap.virtual.trial import OVERTIME_S, Case, case_for
 from driftmap.virtual.twists import CheckSurvey, DeadOdometry, NewDrive, Park, Twists
+from driftmap.virtual.used_ids import FIRST, SECOND, UsedIdWorld
 from driftmap.virtual.worlds import WORLDS, Settings, World, tilted, world_for
 
 _DISKS: tuple[Literal["empty", "stopped", "running"], ...] = "empty", "empty", "stopped", "running"
@@ -158,6 +159,31 @@ def new_drives(seed: int, is_failing: bool = False) -> Case:
     return Case(world, sorted(episodes, key=lambda episode: episode.start_s))
 
 
+def used_ids(seed: int) -> Case:
+    """A second vehicle is started under a running one's id: in range, alone, or beside a stranger.
+
+    After the rename, robots are wiped and fed again, or die.
+    """
+    draw = random.Random(f"used ids {seed}")
+    count, duration_s = draw.choice([4, 4, 5]), draw.choice([40, 50])
+    settings = _small_mine(draw, count, duration_s) | {"tags.untagged": draw.choice([0.0, 0.0, 0.5, 1.0])}
+    joins_s = draw.uniform(3, 8)
+    met_s = draw.uniform(joins_s + 4, duration_s - 17)
+    vehicles = draw.choice([[SECOND], [SECOND], [FIRST], [FIRST, SECOND]])
+    renames = tuple((vehicle, draw.uniform(met_s - 2, duration_s - 12)) for vehicle in vehicles)
+    robots, company = (SECOND, *range(2, count), FIRST), draw.choice(["in range", "alone", *["stranger"] * 2])
+    episodes = [Episode("partition", robots, 0.0, met_s, company == "stranger")] * (company != "in range")
+    mended_s = max(at_s for _, at_s in renames) + 10
+    before = draw.sample(["kill", "power_loss", "pause"], draw.randint(0, 2))
+    after = draw.sample(["wipe", "wipe", "death", "lost_notes", "kill"], draw.randint(0, 2))
+    for kinds, first_s, last_s in (before, joins_s + 1, mended_s), (after, mended_s, duration_s + 2):
+        for kind in kinds:
+            start_s, shuffled = draw.uniform(first_s, last_s), tuple(draw.sample(robots, count))
+            episodes.append(Episode(kind, shuffled, start_s, start_s + draw.uniform(0.1, 3), 0))
+    world = UsedIdWorld("tagged", seed, count, settings, Twists(), joins_s, renames)
+    return Case(world, sorted(episodes, key=lambda episode: episode.start_s))
+
+
 def clocks(seed: int) -> Case:
     """Robots that make few poses have their clocks set wrong, and later right. In the end one restarts."""
     draw = random.Random(f"clocks {seed}")
@@ -284,6 +310,7 @@ AIMS: dict[str, Callable[[int], Case]] = {
     "glimpses": glimpses,
     "new-drives": new_drives,
     "failing-drives": partial(new_drives, is_failing=True),
+    "used-ids": used_ids,
     "clocks": clocks,
     "stations": stations,
     "check-surveys": check_surveys,

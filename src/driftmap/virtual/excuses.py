@@ -33,7 +33,8 @@ class ForgivingAuditor(Auditor):
     """Knows that a robot can't give poses that went with its disk, though peers hand back its messages."""
 
     def __init__(self, fleet: VirtualFleet) -> None:
-        super().__init__(cache(lambda robot: list(fleet.source.measurements(robot))), fleet.source.truth())
+        logs = cache(lambda robot: list(fleet.source.measurements(robot)))
+        super().__init__(logs, fleet.source.truth(), renamed=fleet.renamed)
         self._fleet = fleet
 
     def examine_alike(
