@@ -103,7 +103,7 @@ class Pose(Dated):
     mean: Floats
     covariance: Floats
     reckoned_s: float
-    unsolved_news: bool = False  # Whether peers' news has come since the last solve, which it may overturn.
+    unsolved_news: bool = False  # Whether more news came while the call waited for its solve.
 
 
 @dataclass(frozen=True)
@@ -194,7 +194,7 @@ class RobotClient:
         return DatedEstimates(**vars(estimates_from_json(answer.landmarks)), **_dated(answer))
 
     def pose(self) -> Pose:
-        """The newest pose. It never waits for a solve, so it may be asked for at every turn of a planner."""
+        """The newest pose. It waits for a solve only after news that could overturn the last one."""
         return Pose(**_with_arrays(self._get(answers.PoseJson, "/v1/pose", {})))
 
     def robots(self) -> dict[int, PeerPose]:

@@ -19,6 +19,9 @@ def test_the_newest_pose_comes_while_the_engine_is_held_up(robot):
     with pytest.raises(RobotError, match="no pose yet") as refusal:
         robot.client.pose()
     assert refusal.value.status == 404
+    robot.client.post(drive(5))
+    robot.status_when(lambda status: status.settled)
+    robot.client.pose()
     robot.hold.touch()
     robot.client.post(drive(600))
     pose = robot.client.pose()

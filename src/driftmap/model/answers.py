@@ -92,9 +92,7 @@ class PoseJson(Heading, kw_only=True):
     mean: list[float]
     covariance: list[list[float]]
     reckoned_s: float = 0.0
-    unsolved_news: bool = (
-        False  # Whether the radio has brought anything since, which may overturn that solve.
-    )
+    unsolved_news: bool = False  # Whether more news came while the call waited for its solve.
 
 
 class LastPoseJson(msgspec.Struct, gc=False):

@@ -1,11 +1,14 @@
 """Both halves of a robot in one thread, for virtual time."""
 
 from driftmap.engines.base import Engine, EngineFactory
-from driftmap.model.answers import Snapshot, Status
+from driftmap.model.answers import PoseJson, Snapshot, Status
 from driftmap.robot.boot import boot
 from driftmap.robot.disk import Disk
 from driftmap.robot.failures import Failures
-from driftmap.robot.queries import heading_fields, snapshot_poses
+from driftmap.robot.queries import FixQuery, heading_fields, snapshot_poses
+from driftmap.robot.reckoning import Reckoned
+
+_FIX_GAP_S = 1.0  # Stands for the gaps between the solves that a real robot makes in the background.
 
 
 class InlineRobot:
@@ -59,6 +62,17 @@ class InlineRobot:
         self.front.provenance = engine.provenance()
         heading = heading_fields(self.front.robot, self.front.provenance, now_s, wall_s)
         return Snapshot(**heading, landmarks=landmarks, poses=poses, evidence=evidence)
+
+    def pose(self, now_s: float, wall_s: float) -> PoseJson:
+        pose = self.front.pose(now_s, wall_s, None if self.front.reckoned() else self._fix())
+        if pose.reckoned_s >= _FIX_GAP_S:
+            self._fix()
+        return pose
+
+    def _fix(self) -> Reckoned:
+        answer = self.back.answer(FixQuery(), self.front.take_events())
+        assert answer.fix
+        return self.front.reckoner.fix(answer.fix)
 
     def status(self, now_s: float, wall_s: float) -> Status:
         return self.front.status(now_s, wall_s)

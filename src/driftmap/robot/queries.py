@@ -28,7 +28,7 @@ from driftmap.model.beliefs import (
 )
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.encoding import encoded
-from driftmap.robot.reckoning import Fix
+from driftmap.robot.fixes import Fix
 
 NEWEST = -1  # In place of a pose id.
 

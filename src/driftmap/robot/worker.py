@@ -236,7 +236,6 @@ class Worker:
         try:
             if answer is None:
                 answer = await self._threads.usual.run(partial(self._back.answer, query, inbox))
-                self._front.reckoner.fix(answer.fix)
         except Refusal as refusal:
             waiting.reply.set_result(refusal)
         else:

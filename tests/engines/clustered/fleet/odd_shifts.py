@@ -1,5 +1,7 @@
 """Plays odd logs to whole robots in virtual time, through a restart, and asks every kind of question."""
 
+import json
+
 import msgspec
 
 from driftmap.robot.errors import Refusal
@@ -41,7 +43,7 @@ def play(seed, table_type=Table):
 def ask_everything(table, robots):
     for robot in robots:
         newest = table.status(robot).newest_pose
-        if newest is not None and not table.robot(robot).front.reckoner.needs_fix:
+        if newest is not None and json.loads(table.query(robot, PosesQuery(newest)))["poses"]:
             pose = table.pose(robot)
             assert b"null" not in msgspec.json.encode([pose.mean, pose.covariance])  # As a NaN is written.
         for query in SnapshotQuery(), MapQuery(), PosesQuery(), PackedPosesQuery(), FixQuery():

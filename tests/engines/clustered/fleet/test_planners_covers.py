@@ -39,14 +39,13 @@ def closure(t, pose, peer_pose, ahead_m):
     return Closure(seq=0, t=t, pose=pose, peer=0, peer_pose=peer_pose, value=value, sigma=sigma)
 
 
-@open_bug("pose-ignores-own-closures")
 def test_the_newest_pose_covers_own_closures_that_refute_it():
     log = renumbered([PRIOR, *spun(untagged(200), 120, 40, 1.0)])
     table = Table({0: log}).rest()
     table.pose(0)
     closures = [closure(10.0, a, b, 0.05 * (b - a)) for a in (179, 189, 199) for b in (80, 90, 100)]
-    (front := table.robot(0).front).post(encode(renumbered(log + closures)[len(log) :]), 0.0)
-    pose = front.pose(0.0, 0.0)
+    table.robot(0).post(encode(renumbered(log + closures)[len(log) :]), 0.0)
+    pose = table.pose(0)
     assert abs(pose.mean[0] - 0.05 * 199) < 5 * pose.covariance[0][0] ** 0.5
 
 

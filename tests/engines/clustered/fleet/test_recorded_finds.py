@@ -2,6 +2,7 @@
 
 import json
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -9,7 +10,8 @@ from msgspec.structs import replace
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Sighting, Start
 from driftmap.model.source import LinkEvent
-from driftmap.robot.queries import FixQuery, PosesQuery, RobotsQuery
+from driftmap.robot.errors import Refusal
+from driftmap.robot.queries import PosesQuery, RobotsQuery
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Logs, Table, renumbered
 from tests.engines.clustered.owner import with_prior
@@ -30,11 +32,14 @@ def test_a_peers_last_pose_is_at_the_batch_if_the_contact_ends_just_after_its_la
     assert np.hypot(*gap[:2]) < 0.01 and abs(gap[2]) < 0.001, f"the last pose is off by {gap}"
 
 
-def solved_pose(table):
-    """As `/v1/pose` gives it, after the solve that it asks for."""
-    robot = table.robot(0)
-    robot.front.reckoner.fix(robot.back.answer(FixQuery(), robot.front.take_events()).fix)
-    return table.pose(0)
+def last_pose(table):
+    """By `/v1/pose`. If that refuses, the belief must leave the newest pose out too, and this is its last."""
+    last = json.loads(table.query(0, PosesQuery()))["poses"][-1]
+    try:
+        return msgspec.to_builtins(table.pose(0))
+    except Refusal as refusal:
+        assert refusal.status == 404 and last["id"] < table.status(0).newest_pose
+        return last
 
 
 def on_an_old_disk(logs):
@@ -48,25 +53,23 @@ def on_an_old_disk(logs):
     return table
 
 
-@open_bug("the pose is in", "journal/bugs/bug-pose-on-an-unfed-old-disk.md")
 def test_the_newest_pose_on_an_old_disk_stays_in_the_mine():
     table = on_an_old_disk({0: with_prior(2, drive(2, 700)), 1: []})
     table.heal()
     table.run_for(30)
-    assert (frame := solved_pose(table).frame) == "mine", f"the pose is in {frame}"
+    assert (frame := last_pose(table)["frame"]) == "mine", f"the pose is in {frame}"
 
 
-@open_bug("the pose misses", "journal/bugs/bug-pose-on-an-unfed-old-disk.md")
 def test_and_follows_the_news_that_its_prior_was_false():
     logs = {robot: with_prior(2, drive(2, 700, seed=robot)) for robot in range(3)}
     logs[0][0].value[0] += 3.0
     table = on_an_old_disk({x: [replace(m, t=m.t + 20 * bool(x)) for m in log] for x, log in logs.items()})
-    solved_pose(table)
+    last_pose(table)
     table.heal()
     table.run_for(30)
     assert [0, 0] in table.snapshot(0).evidence.rejected.tolist()
-    pose = solved_pose(table)
-    sigmas = abs(pose.mean[0] - 0.05 * pose.id) / pose.covariance[0][0] ** 0.5
+    pose = last_pose(table)
+    sigmas = abs(pose["mean"][0] - 0.05 * pose["id"]) / pose["covariance"][0][0] ** 0.5
     assert sigmas < 5, f"the pose misses by {sigmas:.0f} sigma"
 
 

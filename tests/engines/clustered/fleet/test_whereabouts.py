@@ -113,13 +113,12 @@ def test_it_finds_newest_poses_that_are_the_batchs_but_miss_the_truth(call):
     assert verdict.held is False and "newest poses" in verdict.detail
 
 
-def overturned(own, news, dim, monkeypatch):
-    """A peer's news refutes a measurement of robot 0's, whose pose still goes on from the solve before."""
+def overturned(own, news, dim):
+    """A peer's news refutes a measurement of robot 0's, which has just given its pose."""
     table = Table({0: renumbered([*own, *drive(dim, 100, reach_m=70)]), 1: []}).rest()
-    assert not table.pose(0).unsolved_news
-    monkeypatch.setattr(table.robot(0).front.reckoner, "fix", lambda _: None)
     table.give(1, news)
     for _ in range(600):
+        table.pose(0)
         table.run_for(0.05)
         if 0 in table.engine(0).evidence().rejected[:, 0]:
             return table
@@ -140,26 +139,22 @@ PEERS_SURVEYS = {
 
 @pytest.mark.parametrize("dim", [2, 3])
 @pytest.mark.parametrize("case", PEERS_SURVEYS)
-def test_the_newest_pose_covers_a_peers_surveys_before_any_solve(case, dim, monkeypatch):
-    table = overturned(*PEERS_SURVEYS[case](dim), dim, monkeypatch)
+def test_the_newest_pose_covers_a_peers_surveys_as_soon_as_they_arrive(case, dim):
+    table = overturned(*PEERS_SURVEYS[case](dim), dim)
     query, _ = newest_queries(table, ask(table, 0))
     [finding] = examine_queries(Auditor(table.logs.get), [query])
     assert (finding.covariances, finding.faults) == (1, []) and finding.smallest_ratio >= 1
 
 
-def test_it_says_that_news_is_unsolved_until_a_query_has_solved_for_it(monkeypatch):
-    news = sorted(
-        [*drive(2, 100, reach_m=20, seed=2), *(prior_at(t, 2) for t in (1, 2, 3))], key=lambda m: m.t
-    )
-    table = overturned([prior_at(0, 2, 3.0)], news, 2, monkeypatch)
-    assert table.pose(0).unsolved_news
-    monkeypatch.undo()
+def test_it_says_if_news_came_while_the_call_waited():
+    table = Table({0: renumbered([prior_at(0, 2, 3.0), *drive(2, 100, reach_m=20)]), 1: []}).rest()
     front, back = table.robot(0).front, table.robot(0).back
-    earlier, later = (back.answer(FixQuery(), front.take_events()).fix for _ in range(2))
-    front.reckoner.fix(later)
-    front.reckoner.fix(earlier._replace(pose=-1))
+    fix = back.answer(FixQuery(), front.take_events()).fix
+    table.give(1, surveys_at(0, 2))
+    table.rest()
+    assert front.pose(0.0, 0.0, front.reckoner.fix(fix)).unsolved_news
     assert not (pose := table.pose(0)).unsolved_news
-    assert (pose.id, pose.mean[1]) == (later.pose, pytest.approx(0, abs=0.1))
+    assert pose.mean[1] == pytest.approx(0, abs=0.1)
 
 
 def test_the_search_finds_a_settled_robots_newest_pose_too_wide(monkeypatch):
@@ -201,12 +196,14 @@ def test_nor_beside_one_that_moves_just_before_the_peer_stops(dim, by_m, from_po
     assert not [*wide_newest_poses(table)]
 
 
-def test_the_newest_pose_needs_no_solve(monkeypatch):
+def test_the_newest_pose_needs_no_solve_but_the_first(monkeypatch):
     table = Table({0: renumbered([PRIOR, *drive(2, 60)])})
+    table.run_until(0.5)
+    table.pose(0)
     monkeypatch.delattr(MapGraph, "belief")
     table.run_until(2)
-    pose = table.pose(0)
-    assert (pose.id, pose.t, pose.frame, pose.reckoned_s) == (40, 2.0, "mine", pytest.approx(2))
+    pose = table.robot(0).front.pose(0.0, 0.0, None)
+    assert (pose.id, pose.t, pose.frame, pose.reckoned_s) == (40, 2.0, "mine", pytest.approx(1.5))
     assert pose.mean == pytest.approx([5e6 + 2 * np.cos(0.5), 7e5 + 2 * np.sin(0.5), 0.5], abs=0.05)
 
 
@@ -217,12 +214,16 @@ def test_it_follows_backward_steps_and_starts_a_frame_at_a_break():
     back = Odometry(seq=0, t=0, from_=5, to=0, value=[-1.0, 0.5, 0.3], sigma=[0.1, 0.01, 0.05])
     table.give(0, [PRIOR, back])
     table.run_for(0.6)
-    quick, [full] = table.pose(0), json.loads(table.query(0, PosesQuery(5)))["poses"]
+    table.pose(0)
+    table.give(0, [replace(back, t=0.05, from_=7, to=5)])
+    table.robot(0).post(encode(table.logs[0]), 0.0)
+    quick, [full] = table.pose(0), json.loads(table.query(0, PosesQuery(7)))["poses"]
+    assert quick.reckoned_s
     assert quick.mean == pytest.approx(full["mean"], abs=1e-3)
     assert eigvalsh(quick.covariance, full["covariance"]) == pytest.approx([1, 1, 1], abs=0.15)
     table.give(0, [Start(seq=0, t=0, pose=9), replace(back, from_=9, to=10)])
     table.run_for(0.6)
-    assert (table.pose(0).frame, table.pose(0).mean) == ("robot:0:9", pytest.approx(back.value))
+    assert (table.pose(0).frame, table.pose(0).mean) == ("robot:0:9", pytest.approx(back.value, abs=2**-18))
 
 
 def test_with_biased_sensors_the_ellipses_of_the_newest_pose_hold_the_truth():
@@ -268,10 +269,10 @@ def test_the_newest_pose_covers_false_steps_that_no_solve_has_seen_yet(false, as
         replace(m, value=[*false.get(m.to, m.value)]) if isinstance(m, Odometry) else m for m in drive(2, 99)
     ]
     table = Table({0: renumbered([replace(PRIOR, value=[0.0] * 3), *log])})
-    for at_s in asked_s:
+    for at_s in 0, *asked_s:
         table.run_until(at_s)
         miss = np.subtract((pose := table.pose(0)).mean, [at_s, 0, 0])
-        assert pose.reckoned_s and miss @ np.linalg.solve(pose.covariance, miss) < 16
+        assert miss @ np.linalg.solve(pose.covariance, miss) < 16
 
 
 def test_the_newest_pose_covers_a_false_prior_before_the_next_solve():
@@ -312,13 +313,13 @@ REFUTED = {
 
 @pytest.mark.parametrize("dim", [2, 3])
 @pytest.mark.parametrize("case", REFUTED)
-def test_it_covers_an_anchor_that_is_refuted_since_the_last_solve(case, dim, monkeypatch):
+def test_it_covers_an_anchor_that_is_refuted_since_the_last_solve(case, dim):
     log = sorted([*drive(dim, 320, reach_m=20), *REFUTED[case](dim)], key=lambda m: m.t)
     (table := Table({0: renumbered(log)})).run_until(13.4)
-    monkeypatch.setattr(table.robot(0).front.reckoner, "fix", lambda _: None)
+    table.pose(0)
     table.run_until(15)
     miss = np.subtract((pose := table.pose(0)).mean[:dim], [15, 0, 0][:dim])
-    assert pose.frame == "mine" and np.linalg.norm(miss) > 1
+    assert pose.frame == "mine"
     assert miss @ np.linalg.solve(np.array(pose.covariance)[:dim, :dim], miss) < 6
 
 
@@ -329,16 +330,21 @@ def test_anchors_that_agree_widen_nothing(dim):
         (table := Table({0: renumbered(log)})).run_until(15)
         return np.array(table.pose(0).covariance)
 
-    assert covariance_with(*surveys_at(14, dim), prior_at(14, dim)) == pytest.approx(covariance_with())
+    assert eigvalsh(covariance_with(*surveys_at(14, dim), prior_at(14, dim)), covariance_with()).max() <= 1
 
 
 @pytest.mark.parametrize("dim", [2, 3])
-def test_the_newest_pose_is_given_whatever_sigmas_are_stated(dim):
-    rng = np.random.default_rng(dim)
-    log = [prior_at(0, dim), *drive(dim, 8, reach_m=20), *surveys_at(1, dim), prior_at(0.35, dim)]
+def test_a_reckoned_pose_has_a_sound_covariance_whatever_sigmas_are_stated(dim):
+    rng, given = np.random.default_rng(dim), 0
+    log = renumbered([prior_at(0, dim), *drive(dim, 12, reach_m=20)])
     for _ in range(100):
         scales = {type(m): rng.choice([1e-4, 1, 1, 1e9], len(m.sigma)) for m in log}
-        front = Table({0: []}).robot(0).front
-        for m in renumbered(log):
-            front.post(encode([replace(m, sigma=(m.sigma * scales[type(m)]).tolist())]), 0.0)
-            assert np.isfinite(front.pose(0.0, 0.0).covariance).all()
+        robot = Table({0: []}).robot(0)
+        robot.post(encode(log[:16]), 0.0)
+        robot.pose(0.0, 0.0)
+        for m in log[16:]:
+            robot.post(encode([replace(m, sigma=(m.sigma * scales[type(m)]).tolist())]), 0.0)
+            if found := robot.front.reckoned():
+                assert np.isfinite(np.linalg.cholesky(found.estimate.covariances)).all()
+                given += 1
+    assert given > 100

@@ -1,0 +1,59 @@
+"""When the robot solves for `/v1/pose`, so that no caller can make it solve without pause."""
+
+import asyncio
+import math
+import time
+from collections.abc import Awaitable, Callable
+
+from driftmap.robot.reckoning import Reckoned
+
+# The shares of the time for solves that a caller waits for, and for those that only keep the pose sharp.
+AWAITED_SHARE, BACKGROUND_SHARE = 0.5, 0.1
+LONGEST_GAP_S = 5.0
+
+
+class Fixing:
+    """One solve runs at a time, and all who ask meanwhile share the next."""
+
+    def __init__(self, solve: Callable[[], Awaitable[Reckoned]]) -> None:
+        self._solve, self._turn = solve, asyncio.Lock()
+        self._tasks: set[asyncio.Task[Reckoned]] = set()
+        self._next: asyncio.Task[Reckoned] | None = None  # It has not begun its solve.
+        self._awaited_from_s = self._background_from_s = -math.inf
+
+    async def solved(self) -> Reckoned:
+        """The pose by a solve that begins after this call."""
+        return await asyncio.shield(self._next or self._start(is_awaited=True))
+
+    def refresh(self) -> None:
+        """Solves in the background, for the next caller's sake, if that is due."""
+        if not self._tasks and time.monotonic() >= self._background_from_s:
+            self._start(is_awaited=False)
+
+    def _start(self, is_awaited: bool) -> "asyncio.Task[Reckoned]":
+        self._next = task = asyncio.create_task(self._solve_in_turn(is_awaited))
+        self._tasks.add(task)
+        task.add_done_callback(self._forget)
+        return task
+
+    def _forget(self, task: "asyncio.Task[Reckoned]") -> None:
+        self._tasks.remove(task)
+        if not task.cancelled():
+            task.exception()  # A refusal that nobody waits for is not worth a line in the log.
+
+    async def _solve_in_turn(self, is_awaited: bool) -> Reckoned:
+        async with self._turn:
+            await asyncio.sleep(max(self._awaited_from_s - time.monotonic(), 0.0))
+            self._next, began_s = None, time.monotonic()
+            try:
+                return await self._solve()
+            finally:
+                self._background_from_s = _rested_s(began_s, BACKGROUND_SHARE)
+                if is_awaited:
+                    self._awaited_from_s = _rested_s(began_s, AWAITED_SHARE)
+
+
+def _rested_s(began_s: float, share: float) -> float:
+    """When a solve that ends now will have taken that share of the time."""
+    now_s = time.monotonic()
+    return now_s + min((now_s - began_s) * (1 / share - 1), LONGEST_GAP_S)

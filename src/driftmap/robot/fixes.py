@@ -1,0 +1,50 @@
+"""What one solve says of the newest pose and its surroundings: all that is needed to reckon on from it."""
+
+from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.base import Engine
+from driftmap.model.arrays import Floats
+from driftmap.model.beliefs import Estimates, Provenance, UnanswerableError
+
+_NEAR_TAGS = 32
+
+
+class Place(NamedTuple):
+    """A tag's position in the frame of a fix's pose."""
+
+    mean: Floats
+    covariance: Floats
+
+
+class Fix(NamedTuple):
+    """The newest pose by a belief that held the log up to `seq`, and the radio's news up to `handover`."""
+
+    seq: int
+    handover: int
+    estimate: Estimates  # Empty if that belief could not place the pose.
+    provenance: Provenance
+    mapped: frozenset[int]  # Every tag of the map.
+    near: dict[int, Place]  # The nearest tags that are in the pose's frame, and in one place only.
+
+
+def fix_of(engine: Engine, pose: int | None, seq: int, handover: int) -> Fix:
+    estimate = Estimates.empty() if pose is None else engine.poses(pose, pose, 1)
+    tags = engine.landmarks()
+    near = _near(engine, estimate, tags) if len(estimate.ids) and len(tags.ids) else {}
+    return Fix(seq, handover, estimate, engine.provenance(), frozenset(tags.ids.tolist()), near)
+
+
+def _near(engine: Engine, pose: Estimates, tags: Estimates) -> dict[int, Place]:
+    dim = tags.means.shape[1]
+    in_two_places = np.isin(tags.ids, np.append(tags.disputed, engine.evidence().anonymous[:, 3]))
+    tags = tags.where((np.array(tags.frames) == pose.frames[0]) & ~in_two_places)
+    distances_m = np.linalg.norm(tags.means - pose.means[0, :dim], axis=1)
+    if ids := tags.ids[np.argsort(distances_m)[:_NEAR_TAGS]].tolist():
+        with suppress(UnanswerableError):  # An engine need not keep correlations.
+            joint = engine.joint(ids, [], int(pose.ids[0]))
+            blocks = np.einsum("iaib->iab", joint.covariance.reshape(len(ids), dim, len(ids), dim))
+            return dict(zip(ids, map(Place, joint.landmark_means, blocks), strict=True))
+    return {}
