@@ -102,6 +102,7 @@ def copy_drive(
         )
     first, shift = farewell.move.first, farewell.move.shift
     admitted, target = Admitted(new_id), Log(new)
+    new.sign_as(life)
     if starts := _starts(robot, log, first):
         target.store(0, [msgspec.Raw(msgspec.json.encode(start)) for start in starts], log.stored_s(first))
         admitted.admit(starts)

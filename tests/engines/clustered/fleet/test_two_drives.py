@@ -25,7 +25,7 @@ def closure_to(vehicle, pose):
     return closure(own_pose, 0, pose, [0.0, 0.0, 0.0], t=10.0)
 
 
-def mixed_up(meant, kind="summed", has_priors=True):
+def mixed_up(meant, kind="summed", has_priors=True, apart=(OWNER, SECOND)):
     """The owner drives beside the second vehicle, and robot 1 beside the first. `meant` is by pose."""
     logs = {x: drive(200, x + 1, start_m, **KINDS[kind]) for x, start_m in STARTS_M.items()}
     if not has_priors:
@@ -33,7 +33,7 @@ def mixed_up(meant, kind="summed", has_priors=True):
         logs = {x: [start if isinstance(m, PosePrior) else m for m in log] for x, log in logs.items()}
     logs[OWNER] = renumbered([*logs[OWNER], *(closure_to(x, pose) for pose, x in meant.items())])
     table = Table(logs | {1: drive(20, 2, **KINDS[kind]), SPARE: []})
-    table.partition([OWNER, SECOND])
+    table.partition(apart)
     table.run_for(1.5)
     table.misnamed[SECOND] = 0
     table.wipe(SECOND)
@@ -140,7 +140,6 @@ def test_closures_that_the_wrong_drive_has_rejected_come_back_though_their_owner
     assert peers_of(table.rest()) == dict.fromkeys(meant, SPARE), "true closures are not in use"
 
 
-@open_bug("closures to the second drive are used", "an outcast has no poses to test them against")
 def test_nor_is_a_closure_guessed_before_the_rename():
     table = mixed_up(dict.fromkeys((40, 80, 120), SECOND), "raw", has_priors=False)
     table.kill(SECOND)
@@ -158,3 +157,31 @@ def test_a_robot_that_is_catching_up_never_uses_a_renamed_drives_old_sums():
         table.restart(SPARE)
         snapshots = moments(table, SPARE, OWNER, seed)
         assert not any(0 in x.evidence.included for x in snapshots), "it uses the drive under its old id"
+
+
+def test_closures_that_only_the_first_drive_had_heard_outlast_a_strangers_rename():
+    meant = dict.fromkeys((41, 81, 121), 0)
+    table = mixed_up(meant, "raw", has_priors=False, apart=[SECOND])
+    renamed(table, SECOND, SECOND, 0)
+    table.heal()
+    assert peers_of(table.rest()) == meant
+
+
+def test_a_drive_that_is_renamed_twice_counts_once_and_keeps_a_dead_peers_closures():
+    table = mixed_up(meant := dict.fromkeys((40, 80, 120), SECOND))
+    table.destroy(OWNER)
+    renamed(table, SECOND, SECOND, 0)
+    renamed(table, SECOND, SPARE, 0)
+    table.renamed[SPARE] = 0
+    table.heal()
+    table.rest().assert_exact()
+    assert peers_of(table) == dict.fromkeys(meant, SPARE)
+
+
+@open_bug("its own closures have left", "their terms fall with their owner, and the dead can't agree again")
+def test_a_renamed_drive_keeps_its_own_closures_to_a_dead_peer():
+    log = renumbered([*drive(200, 1), *(closure(x + 30, OWNER, x, [0, 0, 0], t=10.0) for x in (40, 80, 120))])
+    table = Table({0: log, OWNER: drive(200, 2, 3.0), SECOND: [], SPARE: []}).rest()
+    table.destroy(OWNER)
+    renamed(table, 0, SECOND, 0)
+    assert table.rest().included(SECOND)[SECOND] == [[0, len(log) - 1]], "its own closures have left"

@@ -2,6 +2,7 @@
 
 import pytest
 
+from driftmap.engines.clustered.issuing.marks import Marks
 from driftmap.model.errors import InputError
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, drive, later, new_id_is_unused  # noqa: F401
@@ -83,10 +84,11 @@ def cloned(table):
     return kept
 
 
-def test_nor_does_a_copy_of_its_disk_displace_a_vehicle_that_is_parked():
+def test_nor_does_a_copy_of_its_disk_displace_a_vehicle_that_drives_on():
     table = apart(poses=0)
     kept = cloned(table)
     table.restart(NEW_ID)
+    table.give(0, later(drive(20, 8, 5.0), table.now_s + 5.0, 500))
     table.run_for(15.0)
     meet(table, "side by side")
     assert_nobody_has_noticed(table)
@@ -123,3 +125,45 @@ def test_a_vehicle_that_a_wrong_clock_has_displaced_gets_its_id_back():
 def test_nor_does_a_wrong_clock_stop_the_running_vehicle_meanwhile():
     meet(table := apart(clock_s=-1e9), "from afar")
     assert table.status(0).state != "stalled", "it has been displaced"
+
+
+def test_an_idle_original_leaves_its_id_to_the_copy_that_has_carried_its_log_on():
+    table = apart(poses=0)
+    cloned(table)
+    table.restart(NEW_ID)
+    table.run_for(15.0)
+    meet(table, "side by side")
+    assert table.status(NEW_ID).settled and "left the radio" in table.status(0).reason
+    assert table.included(1)[0] == [[0, len(table.logs[NEW_ID]) - 1]]
+
+
+def test_a_lone_drive_that_a_peer_has_heard_stands_though_it_never_caught_up_itself(monkeypatch):
+    table = Table({0: (first := drive(150, 1)), 1: [], STRANGER: [], NEW_ID: []})
+    table.isolate(0)
+    table.isolate(STRANGER)
+    table.rest().heal(0)
+    with monkeypatch.context() as patch:
+        patch.setattr(Marks, "note_company", lambda self, wall_s: None)
+        table.rest().wipe(0)
+    table.heal()
+    table.isolate(1)
+    table.logs[0] = later(drive(30, 5, 30.0), table.now_s + 5.0)
+    table.hosts[0].feed.rewind(-1)
+    table.restart(0)
+    table.rest().heal()
+    table.run_for(15.0)
+    assert table.included(1)[0] == table.included(STRANGER)[0] == [[0, len(first) - 1]]
+
+
+def test_a_known_vehicle_that_restarts_out_of_range_outranks_a_later_spare_on_its_backup():
+    table = apart(poses=0)
+    table.kill(0)
+    cloned(table)
+    table.isolate(0)
+    table.restart(0)
+    table.give(0, later(drive(20, 8, 5.0), table.now_s, 500))
+    table.run_for(8.0)
+    table.restart(NEW_ID)
+    table.run_for(8.0)
+    meet(table, "by a courier")
+    assert_nobody_has_noticed(table)

@@ -5,12 +5,13 @@ every belief tests the closure against all of them, in a solve that has no such 
 the owner has no say, so the verdict is a function of the evidence that is held.
 
 A closure goes to the one drive that it fits, or that is left when the others refute it. If all refute it, it
-is rejected. Otherwise it stays out of the belief, and is listed as left out.
+is rejected. If the tests can't tell, it stays with the one drive that had pinned its pose under that id.
+If two had, it stays out of the belief, and is listed as left out.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from itertools import pairwise
 
 import numpy as np
@@ -40,7 +41,7 @@ class _Reading:
     factor: Factor
     fits: bool = False
     is_refuted: bool = False
-    agrees: bool = False  # With its owner's closure before or after it. That needs no common frame.
+    beside: list[Factor] = field(default_factory=list)  # Its owner's closures just before and after it.
 
 
 class Attribution:
@@ -54,10 +55,15 @@ class Attribution:
         """What stands for each of those, if anything. The choice and its belief have none of them."""
         readings, rejected = _readings(self._group, contested, drives, belief), _rejected_in(choice)
         made, self._made, decided = self._made, {}, dict[Item, Item | None].fromkeys(contested)
+
+        def agrees(reading: _Reading) -> bool:
+            """With a closure beside it. That needs no common frame."""
+            return any(_agree(self._group, other, reading.factor, belief) for other in reading.beside)
+
         for item in contested:
             peer, pose = _factor_of(item).poses[0]
             ids, found = drives.ids_for(peer, pose), readings[item]
-            meant, is_appeal = _meant(ids, found, peer in drives.unnamed), rejected.has_all(item.rows)
+            meant, is_appeal = _meant((peer, pose), found, drives, agrees), rejected.has_all(item.rows)
             if meant is not None and (found[meant].fits or not is_appeal):
                 read = self._made[item, meant] = made.get((item, meant)) or _sent_to(item, meant)
                 decided[item] = _on_appeal(read) if is_appeal else read
@@ -103,19 +109,24 @@ def redirected_in(holdings: Holdings, sides: Iterable[Side], items: Iterable[Ite
     return np.array(rows, dtype=np.int64).reshape(-1, 3)
 
 
-def _meant(ids: list[int], readings: Mapping[int, _Reading], has_unnamed: bool) -> int | None:
-    """The first id is the one that was posted. There is no reading for a drive whose pose is absent."""
-    possible = [x for x in ids if x not in readings or not readings[x].is_refuted]
+def _meant(
+    named: PoseKey, readings: Mapping[int, _Reading], drives: Drives, agrees: Callable[[_Reading], bool]
+) -> int | None:
+    """There is no reading for a drive whose pose is absent, or that has yet to get an id."""
+    posted, has_unnamed = named[0], named[0] in drives.unnamed
+    possible = [x for x in drives.ids_for(*named) if x not in readings or not readings[x].is_refuted]
     tested = [x for x in possible if x in readings]
-    if not possible:  # Unless it is false, something else is: the belief will judge.
-        return None if has_unnamed else _only(x for x in ids if readings[x].agrees)
-    if fitting := [x for x in tested if readings[x].fits]:
-        return _only(fitting)
-    if tested == ids[:1]:  # Nothing speaks against the drive that it names, or for another.
-        return ids[0]
-    if has_unnamed or tested != possible:
-        return None
-    return tested[0] if len(tested) == 1 else _only(x for x in tested if readings[x].agrees)
+    if len(fitting := [x for x in tested if readings[x].fits]) == 1:
+        return fitting[0]
+    if tested == possible and not (fitting or has_unnamed):
+        # If all refute closures that agree, something else may be false. The belief will judge.
+        left = tested if len(tested) == 1 else [x for x in tested or readings if agrees(readings[x])]
+        if len(left) == 1:
+            return left[0]
+    rivals = {x for x in drives.pinners.get(named, ()) if x in (fitting or (None, *possible))}
+    if not rivals:
+        return posted if posted in (fitting or tested) else None
+    return _only(tested) if rivals == set(tested) else None
 
 
 def _only(ids: Iterable[int]) -> int | None:
@@ -128,16 +139,20 @@ def _readings(
 ) -> dict[Item, dict[int, _Reading]]:
     readings: dict[Item, dict[int, _Reading]] = {item: {} for item in contested}
     runs = defaultdict[object, dict[int, _Reading]](dict)  # By robots and frames, and then by seq.
+    in_one_frame: list[_Reading] = []
     for item in contested:
         for factor in _alternatives(_factor_of(item), drives):
             drive, frames = factor.poses[0][0], (*map(belief.frame_of, _ends(factor)),)
             if None not in frames:
-                reading = _tested(group, factor, belief) if frames[0] == frames[1] else _Reading(factor)
-                readings[item][drive] = runs[item.owner, drive, frames].setdefault(item.rows[0][1], reading)
+                reading = runs[item.owner, drive, frames].setdefault(item.rows[0][1], _Reading(factor))
+                readings[item][drive] = reading
+                in_one_frame += [reading] * (frames[0] == frames[1])
+    for is_polar in {reading.factor.polar for reading in in_one_frame}:
+        _test(group, [reading for reading in in_one_frame if reading.factor.polar == is_polar], belief)
     for run in runs.values():
         for one, other in pairwise(run[seq] for seq in sorted(run) if not run[seq].factor.polar):
-            if _agree(group, one.factor, other.factor, belief):
-                one.agrees = other.agrees = True
+            one.beside.append(other.factor)
+            other.beside.append(one.factor)
     return readings
 
 
@@ -146,21 +161,28 @@ def _alternatives(factor: Factor, drives: Drives) -> Iterator[Factor]:
     return (replace(factor, poses=((drive, pose),)) for drive in drives.ids_for(peer, pose))
 
 
-def _tested(group: Group, factor: Factor, belief: Belief) -> _Reading:
-    """Of one whose two poses are in one frame."""
-    (own, named), covariance = belief.poses(_ends(factor)), belief.covariance(_ends(factor))
-    offset = np.hstack(group.pose_residual(own, named, group.between(own, named))[1:])[: group.dim]
-    is_telling = np.linalg.eigvalsh(offset @ covariance @ offset.T)[-1] <= TELLING_M**2
-    if factor.polar:
-        residual, for_own, for_point = group.polar_residual(
-            own, named[: group.dim], factor.landmark_values[0]
-        )
-        slope = np.hstack([for_own, for_point @ group.along_frame_axes(named)[: group.dim]])
+def _test(group: Group, readings: Sequence[_Reading], belief: Belief) -> None:
+    """Gives each its verdict. They are of one kind, and each has both its poses in one frame."""
+    factors = [reading.factor for reading in readings]
+    ends = [*map(_ends, factors)]
+    own, named = (belief.poses(keys) for keys in zip(*ends, strict=True))
+    covariances = belief.covariances(ends)
+    offsets = np.concatenate(group.pose_residual(own, named, group.between(own, named))[1:], 2)[
+        :, : group.dim
+    ]
+    are_telling = np.linalg.eigvalsh(offsets @ covariances @ offsets.mT)[:, -1] <= TELLING_M**2
+    if factors[0].polar:
+        seen = np.vstack([factor.landmark_values for factor in factors])
+        residuals, for_own, for_point = group.polar_residual(own, named[:, : group.dim], seen)
+        slopes = np.concatenate([for_own, for_point @ group.along_frame_axes(named)[:, : group.dim]], 2)
     else:
-        residual, for_own, for_named = group.pose_residual(own, named, factor.pose_values[0])
-        slope = np.hstack([for_own, for_named])
-    passes = _passes(residual, slope @ covariance @ slope.T + _noise(factor), belief)
-    return _Reading(factor, fits=passes and bool(is_telling), is_refuted=not passes)
+        seen = np.vstack([factor.pose_values for factor in factors])
+        residuals, for_own, for_named = group.pose_residual(own, named, seen)
+        slopes = np.concatenate([for_own, for_named], 2)
+    spreads = slopes @ covariances @ slopes.mT
+    for reading, residual, spread, is_telling in zip(readings, residuals, spreads, are_telling, strict=True):
+        reading.is_refuted = not _passes(residual, spread + _noise(reading.factor), belief)
+        reading.fits = bool(is_telling) and not reading.is_refuted
 
 
 def _agree(group: Group, one: Factor, other: Factor, belief: Belief) -> bool:

@@ -10,7 +10,7 @@ A robot that has paused floods its newest mark only once it is done. Until then 
 from collections.abc import Iterator, Mapping
 from struct import Struct
 
-from driftmap.engines.clustered.wire.lineage import CHAPTERS, MILESTONE, Chapter, Testimony, testimony_on
+from driftmap.engines.clustered.wire.lineage import CHAPTERS, MILESTONE, Chapter, Testimony
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
 from driftmap.engines.clustered.wire.topics import LINEAGE_TOPIC, STATE_TOPIC
 from driftmap.model.messages import Change, Letter
@@ -52,8 +52,8 @@ class Witness:
     def take_notes(self) -> dict[bytes, bytes | None]:
         return self._marks.take_notes()
 
-    def take_testimonies(self) -> Iterator[tuple[int, bytes]]:
-        """Spans and bodies: for each life that has inherited part of its parent's log, the next old mark."""
+    def take_testimonies(self) -> Iterator[Testimony]:
+        """For each life that has inherited part of its parent's log, the next old mark."""
         returns, self._returns = self._returns, []
         for robot, first in returns:
             if first.parent is not None and first.inherited is not None:
@@ -64,4 +64,4 @@ class Witness:
                 for seq, checksum in sorted({*later[:1], *common[:1]}):
                     note = self._marks.note(prefix + _MARK.pack(seq, checksum))
                     state = note if note and note != _FLOODED else b""
-                    yield testimony_on(robot, first.parent, (seq, checksum), state)
+                    yield Testimony(robot, first.parent, (seq, checksum), state)

@@ -1,6 +1,6 @@
 """The drives that each id has named, and what becomes of evidence that rests on one that was cast out."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -24,6 +24,8 @@ class Drives:
     moves: Mapping[int, tuple[Move, ...]] = field(default_factory=dict)  # By old id.
     moved: Mapping[int, Move] = field(default_factory=dict)  # By outcast.
     unnamed: frozenset[int] = frozenset()  # The ids with an outcast drive that has yet to get its own.
+    # By robot and pose: the new ids of the outcasts that had shared it under that id. None if one has none.
+    pinners: Mapping[tuple[int, int], Set[int | None]] = field(default_factory=dict)
 
     def ids_for(self, robot: int, pose: int) -> list[int]:
         """That id, and then the new ids of its drives that may have that pose."""
