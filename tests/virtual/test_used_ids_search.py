@@ -1,0 +1,14 @@
+"""Schedules in which two vehicles share an id."""
+
+from driftmap.engines.clustered.issuing.marks import Marks
+from driftmap.virtual.aims import used_ids
+from driftmap.virtual.used_ids import trial_of
+
+
+def test_closures_that_the_first_vehicle_rejected_unnamed_go_to_the_second():
+    assert trial_of(used_ids(1035), "clustered").run().violation is None
+
+
+def test_the_search_notices_a_first_vehicle_that_yields(monkeypatch):
+    monkeypatch.setattr(Marks, "_standing", lambda self: [*self._lineage.lives.values()])
+    assert trial_of(used_ids(1035), "clustered").run().violation.check == "refused"
