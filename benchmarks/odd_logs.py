@@ -21,6 +21,8 @@ from driftmap.virtual.cores import on_cores
 from tests.engines.clustered.fleet.odd_shifts import play
 from tests.engines.clustered.fleet.table import Table
 
+REPORT_EVERY = 250
+
 
 class TooSlow(BaseException):
     """No robot catches it."""
@@ -80,11 +82,16 @@ def main() -> int:
         results.append(result)
         if result.failure:
             print(f"seed {result.seed}: {result.failure}", flush=True)
+        if len(results) % REPORT_EVERY == 0 or len(results) == len(seeds):
+            print(summary(results), flush=True)
+    return int(any(result.failure for result in results))
+
+
+def summary(results: list[Result]) -> str:
     failed = sum(bool(result.failure) for result in results)
     median_s, most_s, worst_s = np.percentile([result.longest_s for result in results], [50, 99, 100])
-    print(f"{failed} of {len(results)} logs failed")
-    print(f"longest step or query: median {median_s:.2f} s, 99% under {most_s:.1f} s, worst {worst_s:.1f} s")
-    return int(failed > 0)
+    times = f"median {median_s:.2f} s, 99% under {most_s:.1f} s, worst {worst_s:.1f} s"
+    return f"{failed} of {len(results)} logs failed; their longest step or query: {times}"
 
 
 if __name__ == "__main__":

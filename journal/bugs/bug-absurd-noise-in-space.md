@@ -9,4 +9,7 @@ Since [damped steps follow the curve of a range](bug-ranges-never-converge.md), 
 
 **Not tried.** Rejecting its own too would end this, at the price given there.
 
+**Later.** Only a belief that the robot makes before it has heard a peer is slow: 9 s, against 0.2 s afterwards. Alone, it has no typical robot to compare its noise with, so it tests each sighting.
+The [allowance](../giving-up.md) now bounds that search, and the robot says `stalled` meanwhile. It is still far slower than an ordinary one.
+
 **Test.** An expected failure in `tests/engines/clustered/fleet/test_edges_of_the_limits.py`.

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.chain.chain import noise_roots
+from driftmap.gaussian import regular
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.widening import pose_turns, widened
 from driftmap.geometry import Group
@@ -45,7 +46,7 @@ def _gate(dof: int) -> float:
 
 
 def _require_agreement(gaps: Floats, covariances: Floats, otherwise: str) -> None:
-    squares = (gaps * np.linalg.solve(covariances, gaps[..., None])[..., 0]).sum(axis=-1)
+    squares = (gaps * regular.solve(covariances, gaps[..., None])[..., 0]).sum(axis=-1)
     if not np.all(np.abs(squares) <= _gate(gaps.shape[-1])):
         raise NeedsSolve(otherwise)
 
@@ -102,7 +103,7 @@ class Track:
         axes = group.along_frame_axes(mean[None])
         plain = axes @ spread @ axes.mT
         covariance = widened((plain + plain.mT) / 2, pose_turns(plain, group.dim), 1.0, group.dim)
-        np.linalg.cholesky(covariance)  # Raises if an unmeasured axis has left nothing of the others.
+        regular.cholesky(covariance)  # Raises if an unmeasured axis has left nothing of the others.
         return Estimates(
             np.array([self.pose]), known.frames, mean[None], covariance, times=np.array([self._t])
         )
@@ -115,11 +116,11 @@ class Track:
         solved, drift = self._solved_spread, self._found_drift
         if not (drift.any() and solved.any()):
             return solved + np.outer(drift, drift)
-        share = min(float(drift @ np.linalg.solve(solved, drift)), 1.0) ** 0.5
+        share = min(float(drift @ regular.solve(solved, drift)), 1.0) ** 0.5
         return (1 + share) * solved + (1 + 1 / share) * np.outer(drift, drift)
 
     def _noise(self, measurements: Sequence[Noisy], size: int) -> Floats:
-        spreads = np.linalg.inv(noise_roots(measurements, size)) * self._fix.provenance.noise_scale
+        spreads = regular.inverse(noise_roots(measurements, size)) * self._fix.provenance.noise_scale
         return spreads @ spreads.mT
 
     def _placed(self, pose: int) -> _Placed:
@@ -196,7 +197,7 @@ class Track:
         if tag in self._totals:
             totals = np.vstack([self._totals[tag], self._totals[tag][-1] + places.cumsum(axis=0)])
         elif solved := self._fix.near.get(tag):
-            first = _with_vectors(np.linalg.inv(solved.covariance), solved.mean)
+            first = _with_vectors(regular.inverse(solved.covariance), solved.mean)
             totals = np.vstack([first[None], places]).cumsum(axis=0)
         elif tag in self._fix.mapped:
             raise NeedsSolve("a tag that the map has elsewhere")
@@ -207,7 +208,7 @@ class Track:
             return
         some = np.vstack([totals[:-1], places])  # Each new place is also set against all the rest.
         sides = np.stack([some, totals[-1] - some])
-        covariances = np.linalg.inv(sides[..., :-1])
+        covariances = regular.inverse(sides[..., :-1])
         means = times(covariances, sides[..., -1])
         slope = self._group.generators(means[0, 0])
         drift = self._usual_errors() + np.outer(self._found_drift, self._found_drift)

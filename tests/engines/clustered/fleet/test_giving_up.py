@@ -51,7 +51,7 @@ def test_a_search_that_is_cut_short_is_not_settled(monkeypatch, module, bounds):
 
 
 def test_nested_searches_share_one_allowance(monkeypatch):
-    """A trusted measurement is 10⁸ m off. The searches' own bounds allowed 50,000 steps for one belief."""
+    """A trusted measurement is 10⁸ m off. The searches' own bounds allowed 40,000 steps for one belief."""
     spend = effort.spend
 
     def watched(steps):

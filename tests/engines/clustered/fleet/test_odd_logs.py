@@ -7,7 +7,6 @@ from tests.engines.clustered.fleet.odd_shifts import play
 ONCE_FATAL = {
     31: "a χ² so large that adding a gate to it changes nothing",
     328: "a unit matrix that is lost beside a predicted covariance",
-    571: "a prior that is lost beside the moments of a calibration",
 }
 
 
