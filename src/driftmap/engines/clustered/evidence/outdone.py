@@ -25,6 +25,22 @@ def without_outdone(
     return found, relics
 
 
+def with_relics_cuts(
+    found: Chosen, live: Sequence[Item], relics: Sequence[Item], choose: Callable[[set[Item]], Chosen]
+) -> tuple[Chosen, set[Item]]:
+    """That choice; or one without the live path that its relics have replaced, if that uses more.
+
+    A choice either prefers an owner's relics for their pins, or gives that owner rough pins. One stretch of
+    its path may need the first, and another the second.
+    """
+    in_use = set(relics).intersection(found.items) if found.untied else ()
+    told = Coverage.of_all([x.account.ranges for x in in_use])
+    replaced = {x for x in live if x.rows and told.has_all(x.rows)} if in_use else set()
+    if replaced and _uses_more(other := choose(replaced), found):
+        return other, replaced
+    return found, set()
+
+
 def _owners_kept_out(found: Chosen, live: Sequence[Item], relics: Sequence[Item]) -> set[int]:
     """Those with a relic in use, and with a live record whose measurements or pins the choice lacks."""
     owners = {x.owner for x in set(relics).intersection(found.items) if x.rows} if relics else set()
