@@ -6,18 +6,22 @@ Release 0.5.0 fails each of these. `benchmarks/ended_contacts.py` tries as many 
 import pytest
 
 from tests.engines.clustered.contacts.trial import Trial
+from tests.open_bugs import open_bug
 
+FIRST_PIN = open_bug(r"at 1\d.\d+ s, it is \d\d mm off", "see journal/bugs/bug-opening-pin.md")
 TRIALS = [
     Trial("sparse", "live", 1),
     Trial("bare", "lossy", 1),
     Trial("priors", "courier", 1),
     Trial("priors", "shared", 1),
     Trial("late", "live", 1),
+    Trial("halting", "gaps", 5),
+    pytest.param(Trial("halting", "gaps", 13), marks=FIRST_PIN),
 ]
 
 
 @pytest.mark.parametrize("trial", TRIALS, ids=lambda trial: "-".join(map(str, trial)))
 def test_a_contact_may_end_after_any_datagram(trial):
     verdict = trial.run()
-    assert verdict.failures == []
+    assert verdict.failures == [], verdict.failures[0]
     assert verdict.moments > 10 and verdict.probes > 0

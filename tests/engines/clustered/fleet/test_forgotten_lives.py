@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.mapper import MOST_LETTERS
 from driftmap.engines.clustered.wire.terms import CHANNEL
+from driftmap.engines.clustered.wire.topics import subject_of
 from driftmap.model.messages import Letter
 from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Table
@@ -92,3 +94,22 @@ def test_letters_for_a_robot_that_is_catching_up_take_bounded_room():
     for number in range(MOST_LETTERS + 5):
         engine.read(Letter(1, 0, b"%d" % number, CHANNEL))
     assert len(engine._mapper._letters) == MOST_LETTERS
+
+
+def test_a_flooded_term_that_another_life_withdraws_is_flooded_again():
+    table = Table({0: located(700, 0, at_once=False), 1: []})
+    table.run_until(5.0)
+    table.isolate(0)
+    table.run_until(25.0)
+    table.reboot(0)  # Alone, it doubts its disk, so its next terms stay records.
+    table.rest().heal()
+    table.run_for(5.0)
+    table.rest()
+    term = next(x for x in table.records if subject_of(x.topic) is Subject.TERM and x.body)
+    table.reboot(0)  # This life adopts that record, so it does not insist on it as on one of its own.
+    table.run_for(5.0)
+    table.rest()
+    table.robot(0).front.exchange.publish([replace(term, revision=term.revision + 1, body=b"")])
+    table.run_for(10.0)
+    table.rest().assert_exact()
+    assert any(x.body == term.body for x in table.hosts[1].disk.archive.live())
