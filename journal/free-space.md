@@ -54,4 +54,4 @@ The heading and the drift cost room. On a live map of `examples/decline`, the me
 - A vehicle that has driven in circles out of sight of tags has drifted more than the direct way says. Only the route can tell that.
 - With one tag in sight, the heading comes from the next tag on the map, which may have been placed by other evidence.
 - The audit has only snapshots, which have no joint covariances. It checks the clearance with an exact heading, which is the most that a client can get. The heading's part is checked by tests alone.
-- [A portal that has moved](bugs/bug-drawing-and-map-do-not-fit.md) along a lone straight tunnel is not noticed.
+- [A portal that has moved](bugs/bug-drawing-and-map-do-not-fit.md) is dealt with by [the fleet's grid](fleets-grid.md).

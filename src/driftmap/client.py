@@ -255,7 +255,11 @@ class RobotClient:
             groups = np.array_split(pairs, len(pairs) // _JOINT_TAGS + 1)
             return np.concatenate([self._covariances_in_plan(some) for some in groups])
 
-        return clearance_of(route, walls, self.map(), protection_m, confidence, radius_m, covariances_of)
+        def apart_m(first: int, second: int) -> float:
+            return self.relative(f"landmark:{first}", f"landmark:{second}").protection_m
+
+        walls, tags = walls.laid_on(self.status().datum), self.map()
+        return clearance_of(route, walls, tags, protection_m, confidence, radius_m, covariances_of, apart_m)
 
     def _covariances_in_plan(self, pairs: Ints) -> Floats:
         """For each pair of tags, the joint covariance of the first one's x and y and the second one's."""

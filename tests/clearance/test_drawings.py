@@ -7,9 +7,7 @@ import numpy as np
 import pytest
 
 from driftmap import InputError, Walls
-from tests.clearance.mines import in_degrees, write
 from tests.clearance.test_routes import clear, tags
-from tests.open_bugs import open_bug
 
 DRIFT = [[0, 0], [60, 0]]
 ALONG_THE_DRIFT = [[x, 1.9 * (-1) ** k] for k, x in enumerate(range(2, 60, 6))]
@@ -102,27 +100,16 @@ def test_a_route_that_is_not_at_the_drawings_heights_says_why(drawn_m, cause):
         clear([[10, 0, 400], [50, 0, 400]], walls, tags(ALONG_THE_DRIFT, 0.01))
 
 
-def in_degrees_from(portal_x, folder, *more):
-    lines = [[portal_x, 0], [60, 0]], *more
-    return Walls.read(write(folder / "mine.geojson", [(in_degrees(in_space(line)), 4) for line in lines]))
+def test_tags_in_a_bay_that_is_not_drawn_refuse_no_route():
+    known = tags([[x, 2.5 + 2 * (88 <= x <= 104)] for x in range(0, 130, 8)], 0.01)
+    assert clear([[5, 0], [50, 0]], walls_of(([[0, 0], [140, 0]], 5)), known).least_m > 2.4
 
 
-def test_a_portal_that_has_moved_is_told_from_a_tunnel_that_is_not_drawn(tmp_path):
-    crosscut, route = [[30, 0], [30, 60]], [[30, 10], [30, 50]]
-    known = tags(ALONG_THE_DRIFT + [[30 + aside, y] for y, aside in ALONG_THE_DRIFT], 0.01)
-    assert clear(route, in_degrees_from(0, tmp_path, crosscut), known).least_m > 1.9
-    assert clear([[10, 0], [50, 0]], in_degrees_from(0, tmp_path), known).least_m > 1.9
-    for asked in route, [[45, 0], [59.5, 0]]:
-        with pytest.raises(InputError, match=r"moved by 2.9, -?0.0 m.*first vertex"):
-            clear(asked, in_degrees_from(-3, tmp_path, crosscut), known)
-
-
-@open_bug(
-    "the face has moved", "A robot doesn't know the portal, and no tag shows a shift along a lone tunnel."
-)
-def test_a_portal_that_has_moved_along_the_only_tunnel_moves_no_face(tmp_path):
-    found = clear([[10, 0], [61, 0]], in_degrees_from(-3, tmp_path), tags(ALONG_THE_DRIFT, 0.01))
-    assert found.least_m < 0, "the face has moved"
+@pytest.mark.parametrize(("up_m", "is_seen"), [(5.5, True), (7.5, True), (10, False)])
+def test_tags_on_a_high_roof_are_seen_and_those_of_a_level_that_is_not_drawn_are_not(up_m, is_seen):
+    known = tags([[-50, 2, 1], *([x, y, up_m] for x, y in ALONG_THE_DRIFT)], 0.01)
+    found = clear([[10, 0], [50, 0]], walls_of(([[-60, 0], [60, 0]], 5)), known)
+    assert found.blind_m == (0 if is_seen else 40)
 
 
 def test_what_robots_are_forked_from_does_not_import_shapely():

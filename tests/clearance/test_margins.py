@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 
 import driftmap
-from driftmap.model.measurements import PosePrior, Sighting
+from driftmap.clearance import clearance_of
+from driftmap.model.measurements import PosePrior, Sighting, Survey
 from tests.clearance.test_drawings import walls_of
 from tests.clearance.test_routes import REACH, clear, tags
-from tests.engines.clustered.drives import drive
+from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import renumbered
 
 
@@ -36,3 +37,30 @@ def test_a_dock_that_is_good_to_three_degrees_leaves_no_more_room_than_the_vehic
     sigmas_m = np.interp(found.points[:, 0], poses.means[:, 0], np.sqrt(poses.covariances[:, 1, 1]))
     excess_m = found.clearances_m - (2.5 - REACH * sigmas_m)
     assert excess_m.max() < 0.03 and excess_m[found.points[:, 0] < 22].min() > -0.6
+
+
+def test_a_good_tag_out_of_sight_does_not_steady_tags_that_turn_together():
+    known, variances = tags([[0, 2], [8, 2], [150, 2]], 0.01), np.full((3, 2), 1e-4)
+    variances[1, 1] = (0.05 * 8) ** 2
+
+    def covariances_of(pairs):
+        return variances[pairs].reshape(-1, 4, 1) * np.eye(4)
+
+    walls = walls_of(([[-30, 0], [160, 0]], 5))
+    found = clearance_of([[-12, 0]], walls, known, lambda _: 0.0, 0.95, 0.0, covariances_of)
+    assert found.least_m == pytest.approx(2.5 - REACH * 0.05 * 12, abs=0.01)
+
+
+def test_protection_covers_the_swing_of_a_false_survey_far_beyond_the_last_tag():
+    log = [m for m in drive(2, 280, step_m=0.25) if not (isinstance(m, Sighting) and m.landmark > 3)]
+    ends = []
+    for false_m in 0, 0.2:
+        values = [np.add(tag_at(2, tag), [0, false_m * (tag == 3)]) for tag in range(4)]
+        marks = [
+            Survey(seq=0, t=0, landmark=k, value=v.tolist(), sigma=[0.05] * 2) for k, v in enumerate(values)
+        ]
+        with driftmap.Fleet(robots=1) as fleet:
+            (robot := fleet.robot(0)).post(renumbered([*log, *marks]))
+            found = robot.clearance([[2, 0], [69, 0]], walls_of(([[-9, 0], [90, 0]], 9)))
+            ends.append(robot.poses().means[-1, :2])
+    assert 0.4 < np.linalg.norm(ends[1] - ends[0]) < found.protection_m < 4

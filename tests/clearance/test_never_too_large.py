@@ -1,5 +1,7 @@
 """In seeded mines, a vehicle that uses all the clearance it is given, and all its error, touches no rock."""
 
+from copy import deepcopy
+
 import numpy as np
 import pytest
 
@@ -26,7 +28,7 @@ class RigidError:
         return np.concatenate([np.broadcast_to(self.shift, (*x.shape, 2, 2)), turned], axis=-1)
 
 
-def asked(mine, folder, route, tags, error, radius_m):
+def asked(mine, folder, route, tags, error, radius_m, scatter_m=0.0):
     portal, dim = mine.draw(folder / "mine.geojson"), tags.shape[1]
     covariances = np.tile(1e-4 * np.eye(dim), (len(tags), 1, 1))
     covariances[:, :2, :2] = error.roots(tags) @ error.roots(tags).mT
@@ -34,7 +36,7 @@ def asked(mine, folder, route, tags, error, radius_m):
 
     def covariances_of(pairs):
         roots = error.roots(tags[pairs]).reshape(-1, 4, 3)
-        return roots @ roots.mT
+        return roots @ roots.mT + scatter_m**2 * np.eye(4)
 
     walls, offset = Walls.read(folder / "mine.geojson"), portal[: route.shape[1]]
     found = clearance_of(route + offset, walls, known, lambda _: 0.0, 0.95, radius_m, covariances_of)
@@ -107,3 +109,20 @@ def test_down_the_middle_of_a_plain_tunnel_it_is_within_10_cm(seed, tmp_path):
     tags = np.linspace(plain.points[:-1], plain.points[1:], 4, endpoint=False).reshape(-1, 3) + 2 * UP
     found, _ = asked(mine, tmp_path, route, tags, RigidError(rng, 0.01), 1.0)
     assert found.least_m == pytest.approx(plain.width_m / 2 - 1.0 - 0.05, abs=0.05) and not found.blind_m
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_further_tags_cost_no_room_and_get_no_right_drawing_refused(seed, tmp_path):
+    """Spares hang beside or over sparse tags. Others hang in a bay and on a level that aren't drawn."""
+    mine = Mine(rng := np.random.default_rng(seed))
+    way, aside = towards(angle := rng.uniform(0, 6)), towards(angle + np.pi / 2)
+    mine.tunnels = [Tunnel(np.outer(range(0, 201, 20), way), 6.0).with_face()]
+    few = np.outer(np.arange(2, 195, rng.uniform(8, 45)), way) + 2.9 * aside + rng.uniform(0, 6) * UP
+    spares = few + np.outer(rng.choice([0.003, 0.2, 0.9, 2], len(few)), way) + rng.uniform(0, 1) * UP
+    in_a_bay = np.outer([170, 174, 178], way) + 5.5 * aside
+    route, error = np.outer([5, 140], way), RigidError(rng, 0.02)
+    before, after = (
+        asked(deepcopy(mine), tmp_path, route, tags, error, 1.0, scatter_m=0.01)[0]
+        for tags in (few, np.vstack([few, spares, in_a_bay, few + 20 * UP]))
+    )
+    assert before.least_m > 0 and (after.clearances_m > before.clearances_m - 0.05).all()

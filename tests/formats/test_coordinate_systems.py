@@ -105,5 +105,6 @@ def test_a_crs_counts_wherever_a_drawing_has_it(tmp_path, holder):
 
     lines = read("EPSG:2232", "urn:ogc:def:crs:EPSG::2232").lines
     assert sum(line.chainage_m[-1] for line in lines) == pytest.approx(304.8, abs=0.1)
+    assert len(read("OGC:CRS84", "EPSG:4326").lines) == 2
     with pytest.raises(InputError, match="several coordinate systems"):
         read("EPSG:2232", "EPSG:2231")

@@ -1,25 +1,18 @@
 """Refuses a drawing and a map that can't be laid on each other, and names the cause."""
 
-from dataclasses import replace
-
 import numpy as np
-from scipy.spatial import KDTree
 
 from driftmap.clearance.placing import (
     ABOVE_M,
-    NOWHERE,
     floors_at_their_heights,
     floors_in_plan,
     is_under_another,
-    nearest,
 )
 from driftmap.model.arrays import Bools, Floats
 from driftmap.model.beliefs import Estimates
 from driftmap.model.errors import InputError
 from driftmap.world.walls import Walls
 
-_WITNESSES, _AGREE_M = 3, 0.5  # A shift is tried if so many buried tags need the same one, to within that.
-_FURTHEST_SHIFT_M = 20.0
 _SAME_ORIGIN = "the drawing needs the map's origin, which in degrees or feet is the first line's first vertex"
 
 
@@ -35,6 +28,8 @@ def refuse_a_misfit(tags: Estimates, beside: Estimates, walls: Walls) -> None:
         return
     floors = floors_at_their_heights(beside, in_plan)
     if not len(floors.points):
+        if len(floors_at_their_heights(tags, floors_in_plan(tags, walls)).points):
+            return  # The heights fit elsewhere, so these tags are on a level that isn't drawn.
         tags_m, floor_m = np.median(beside.means[in_plan.points, 2]), np.median(in_plan.feet[:, 2])
         raise InputError(
             f"the tags along the route are at a height of {tags_m:.1f} m, and the drawn floor at "
@@ -58,26 +53,6 @@ def refuse_other_heights(points: Floats, tags: Estimates, walls: Walls) -> None:
         raise InputError(
             f"the whole route is {np.median(under_m[is_close]):.1f} m under its centre line, "
             "which must be drawn at the height of the floor"
-        )
-
-
-def refuse_a_shift(tags: Estimates, walls: Walls) -> None:
-    """Raises if tags are deep in the drawn rock because the whole map is shifted against the drawing.
-
-    Tags in tunnels that aren't drawn are in the rock too. But a shift that frees those buries others.
-    """
-    is_buried = _is_buried(tags, walls)
-    buried = tags.means[is_buried, :2]
-    places = nearest(walls.floors_near(buried, _FURTHEST_SHIFT_M), len(buried))
-    ways_out = (places.feet[:, :2] - buried)[places.slabs != NOWHERE]
-    witnesses = KDTree(ways_out).query_ball_point(ways_out, _AGREE_M, return_length=True)
-    if witnesses.max(initial=0) < _WITNESSES:
-        return
-    x, y = ways_out[witnesses.argmax()]
-    if not _is_buried(replace(tags, means=tags.means[:, :2] + [x, y]), walls)[~is_buried].any():
-        raise InputError(
-            f"{len(buried)} tags of the map are deep in the drawn rock, and the map fits better if it is "
-            f"moved by {x:.1f}, {y:.1f} m; {_SAME_ORIGIN}"
         )
 
 

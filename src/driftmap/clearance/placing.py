@@ -13,6 +13,7 @@ from driftmap.world.walls import Floors, Walls
 
 NOWHERE = -1
 BELOW_M, ABOVE_M = 1.0, 5.0  # How far from a drawn floor something may be, and still be in that tunnel.
+TALLER_M = 3.0  # How much higher than wide a tunnel may be.
 OVERBREAK_M = 1.5  # How far behind a drawn wall its tags may hang.
 _SIGMAS = 3.0  # A tag may be further off than all those by its own error.
 
@@ -61,13 +62,19 @@ def floors_in_plan(tags: Estimates, walls: Walls) -> Floors:
 
 
 def floors_at_their_heights(tags: Estimates, floors: Floors) -> Floors:
-    """Those that each tag may hang over. A floor that is surely under it hides the levels below."""
+    """Those that each tag may hang over. A floor that is surely under it hides the levels below.
+
+    A drawing has no roofs. So a tag is taken to hang on a high one only if no floor is nearer under it.
+    """
     if tags.means.shape[1] == 2:
         return floors
     up_m = tags.means[floors.points, 2] - floors.feet[:, 2]
     errors_m = _SIGMAS * np.sqrt(tags.covariances[floors.points, 2, 2].clip(0))
     hidden_m = _least(floors, np.where((up_m >= errors_m) & (floors.gaps_m == 0), up_m, np.inf)) + STOREY_M
-    return _only(floors, (up_m >= -BELOW_M - errors_m) & (up_m < np.minimum(ABOVE_M + errors_m, hidden_m)))
+    is_over = (up_m >= -BELOW_M - errors_m) & (up_m < hidden_m)
+    is_high = _least(floors, np.where(is_over, up_m, np.inf)) >= ABOVE_M + errors_m
+    roofs_m = np.where(is_high, floors.widths_m + TALLER_M, ABOVE_M)
+    return _only(floors, is_over & (up_m < roofs_m + errors_m))
 
 
 def _only(floors: Floors, keep: Bools) -> Floors:

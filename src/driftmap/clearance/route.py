@@ -8,11 +8,11 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy.spatial import KDTree
 
-from driftmap.clearance.misfits import refuse_a_misfit, refuse_a_shift, refuse_other_heights
+from driftmap.clearance.misfits import refuse_a_misfit, refuse_other_heights
 from driftmap.clearance.placing import NOWHERE, place_route
 from driftmap.clearance.room import room_along
 from driftmap.clearance.sight import SIGHT_M, Sight, View
-from driftmap.clearance.straying import PairCovariances, carried, swings
+from driftmap.clearance.straying import PairCovariances, PairProtection, carried, swings, swung_by_a_mistake_m
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 from driftmap.model.errors import InputError
@@ -34,7 +34,8 @@ class Clearance:
     clearances_m: Floats
     tags: Ints  # The one that places the vehicle at each point, or -1 if the route passes none.
     blind_m: float  # How much of the route has no tag in sight.
-    protection_m: float  # How far one false prior, survey or doubtful step could move those tags unseen.
+    protection_m: float  # How far one false prior, survey or doubtful step could move the vehicle unseen.
+    is_origin_assumed: bool = False  # Nothing confirms that the drawing's first vertex is the map's origin.
 
     @property
     def is_checked(self) -> bool:
@@ -50,6 +51,7 @@ def clearance_of(
     confidence: float,
     radius_m: float,
     covariances_of: PairCovariances | None = None,
+    pair_protection_m: PairProtection | None = None,
 ) -> Clearance:
     """Without `covariances_of` the map's heading counts as exact, which gives the most that a client gets."""
     if not (0 < confidence < 1 and 0 <= radius_m < np.inf):
@@ -59,7 +61,6 @@ def clearance_of(
     along_m = np.append(0.0, np.linalg.norm(np.diff(points, axis=0), axis=1).cumsum())
     is_usable = np.array([frame == MINE_FRAME for frame in tags.frames], np.bool_)
     tags = tags.where(is_usable & ~np.isin(tags.ids, tags.disputed))
-    refuse_a_shift(tags, walls)
     sight = Sight(tags, walls)
     views = list(map(sight.view_from, places.slabs.tolist(), places.feet))
     is_blind = np.array([not view for view in views])
@@ -69,7 +70,8 @@ def clearance_of(
         if points.shape[1] == 3 and (places.slabs == NOWHERE).all():
             refuse_other_heights(points, tags, walls)
         none = np.full(len(points), -1)
-        return Clearance(-np.inf, points[0], 0.0, points, none * np.inf, none, float(along_m[-1]), np.inf)
+        least, blind_m = (-np.inf, points[0], 0.0), float(along_m[-1])
+        return Clearance(*least, points, none * np.inf, none, blind_m, np.inf, walls.is_origin_assumed)
 
     sighted = np.flatnonzero(~is_blind)
     first, ways_in = sighted[0], {}
@@ -82,7 +84,7 @@ def clearance_of(
         """At the route's first points, given each one's last view of tags, and the way since then."""
         nearest, part = [view[0] for view in last_views], slice(len(last_views))
         swung = carried(
-            np.array([swing_of[view] for view in last_views]), plan[part] - tags.means[nearest, :2]
+            np.array([swing_of[view].covariance for view in last_views]), plan[part] - tags.means[nearest, :2]
         )
         ellipses = reach**2 * np.stack([tags.covariances[nearest, :2, :2], swung], axis=1)
         return room_along(plan[part], places.slabs[part], ellipses, radius_m + reach * DRIFT * since_m, walls)
@@ -96,9 +98,15 @@ def clearance_of(
 
     at, used = int(clearances_m.argmin()), tags.ids[[views[at][0] for at in last]]
     relied_on = np.union1d(used, tags.ids[[view[0] for view in ways_in]])
+    moved_m = protection_m(relied_on)
+    if pair_protection_m and moved_m < np.inf:
+        steered_by = [*(views[at] for at in last), *(view for view in ways_in for _ in range(first))]
+        spots, nearest = np.vstack([plan, *[plan[:first]] * len(ways_in)]), [view[0] for view in steered_by]
+        steering = [swing_of[view] for view in steered_by]
+        moved_m += swung_by_a_mistake_m(spots, nearest, steering, tags, pair_protection_m)
     blind_m = float(np.diff(along_m)[is_blind[1:]].sum())
     least = float(clearances_m[at]), points[at], float(along_m[at])
-    return Clearance(*least, points, clearances_m, used, blind_m, protection_m(relied_on))
+    return Clearance(*least, points, clearances_m, used, blind_m, moved_m, walls.is_origin_assumed)
 
 
 def _waypoints(route: ArrayLike) -> Floats:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 import numpy as np
@@ -25,6 +25,7 @@ from driftmap.formats.text import (
 from driftmap.formats.timeline import CLOCK_JUMP_S, LONGEST_WAIT_S, Timeline
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats
+from driftmap.model.datum import MOST_MARKS, Datum
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
     MAX_DEPTH,
@@ -80,18 +81,29 @@ class _Channel(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
 
 
 class About(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
-    """`about.json`: when and where a shift was. Robots never see it."""
+    """`about.json`: when and where a shift was."""
 
     start_s: float = 0.0  # What the original clock said at `t` = 0.
     grid: Grid | None = None
     tunnels: list[list[list[float]]] = []  # Centre lines, in metres.
     origin_robot: Id | None = None  # Its prior is no evidence, and only chooses a frame.
+    drawing_origin: Annotated[tuple[float, ...], msgspec.Meta(max_length=3)] = ()  # Added to the drawing.
 
 
 def about(source: Source | None) -> About:
     tunnels = [line.tolist() for line in getattr(source, "centre_lines", list)()]
     grid, origin_robot = getattr(source, "grid", None), getattr(source, "origin_robot", None)
-    return About(getattr(source, "start_s", 0.0), grid, tunnels, origin_robot)
+    start_s, drawing_origin = getattr(source, "start_s", 0.0), getattr(source, "drawing_origin", ())
+    return About(start_s, grid, tunnels, origin_robot, drawing_origin)
+
+
+def datum_of(source: Source) -> Datum:
+    if not (getattr(source, "grid", None) or getattr(source, "drawing_origin", ())):
+        return Datum()
+    known = about(source)
+    origin = known.grid.origin if known.grid else known.drawing_origin
+    ends = [tuple(line[end]) for line in known.tunnels if line for end in (0, -1)]
+    return Datum(msgspec.to_builtins(known.grid), origin, tuple(ends[:: len(ends) // MOST_MARKS + 1]))
 
 
 class Recording:
@@ -124,6 +136,7 @@ class Recording:
         )
         self._skipped_s, self._last_measurement_s = self._check_streams()
         self.start_s, self.grid = self._about.start_s + self._skipped_s, self._about.grid
+        self.drawing_origin = self._about.drawing_origin
         self.origin_robot = self._about.origin_robot
         self._faults = list(map(self._in_shift_time, sorted(self._read_faults(), key=lambda event: event.t)))
         last_link_s, self._links_in_order = self._check_links()

@@ -12,6 +12,7 @@ import orjson
 
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates, Evidence, SensorError
+from driftmap.model.datum import Datum
 
 State = Literal["settled", "catching_up", "stalled"]
 _SLICE = 4096  # Rows at a time: the encoder needs 150 bytes for each.
@@ -201,6 +202,7 @@ class Status(Heading, kw_only=True):
     tag_sizes: dict[int, float] = {}
     refused: list[Refused] = []
     failures: int = 0  # The solves, queries and steps that have raised an error since its process started.
+    datum: Datum = Datum()
 
 
 @dataclass(frozen=True)

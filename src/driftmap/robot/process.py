@@ -165,7 +165,7 @@ class _Process:
 
         worker = Worker(front, back, threads, self._clock)
         opened.callback(worker.disk.close)
-        calls = self._gate.calls = Calls(front, worker, udp, peers, self._clock)
+        calls = self._gate.calls = Calls(front, worker, udp, peers, self._clock, self._settings.datum)
         opened.enter_context(closing(calls.radio))
         calls.radio.pump()
         if on_ready := self._on_ready:

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from driftmap.model.datum import Datum
+
 Address = tuple[str, int]
 FEEDER_HEADER = "Driftmap-Feeder"
 
@@ -25,6 +27,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     crowded: bool = False  # It shares its cores with many other robots.
     # So many `seq`s were used in earlier shifts. Until it has them again, only its fleet's feeder may post.
     owed: int = 0
+    datum: Datum = Datum()
 
 
 class Listening(msgspec.Struct, frozen=True):

@@ -3,6 +3,7 @@
 import gzip
 import zlib
 from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple, TypeVar
@@ -68,17 +69,29 @@ class _Network(NamedTuple):
     loops: int
 
 
-def read_drawing(path: Path, dimension: int, join_crossings: bool, plain: bool = False) -> Drawing:
-    """Read `plain`, legs stay apart, no line meets itself, a depth is a height, and a missing one is 0."""
+class _Lines(NamedTuple):
+    lines: list[Tunnel]  # In metres.
+    grid: Grid | None
+    notes: list[str]
+    to_metres: Callable[[Floats], Floats]
+
+
+def read_drawing(
+    path: Path, dimension: int, join_crossings: bool, plain: bool = False, onto: Grid | None = None
+) -> Drawing:
+    """Read `plain`, legs stay apart, no line meets itself, a depth is a height, and a missing one is 0.
+
+    `onto` is the grid of the map, if there is one already. Otherwise the drawing chooses its own.
+    """
     try:
-        drawing = _read(path, dimension, join_crossings, plain)
+        drawing = _read(path, dimension, join_crossings, plain, onto)
     except _UNREADABLE as error:
         raise InputError(f"mine.centre_lines: {path}: {error}") from None
     return drawing._replace(notes=[f"{path}: {note}" for note in drawing.notes])
 
 
-def read_widths(path: Path, width_m: float | None) -> tuple[list[Floats], list[float]]:
-    """Each line in metres, as it was drawn, and its feature's `width_m`, or else that one."""
+def read_widths(path: Path, width_m: float | None) -> tuple[list[Floats], list[float], Grid | None]:
+    """Each line as it was drawn; its feature's `width_m`, or else that one; and the grid of their metres."""
 
     def widths_in(feature: _Node) -> Iterator[float]:
         own = {name.strip().lower(): value for name, value in (feature.properties or {}).items()}
@@ -93,17 +106,17 @@ def read_widths(path: Path, width_m: float | None) -> tuple[list[Floats], list[f
                 raise InputError(f"width_m is {width!r}; write a number of metres, up to 100") from None
 
     try:
-        lines = _lines_of(root := _root_of(path), 3, plain=False)[0]
+        lines, grid, *_ = _lines_of(root := _root_of(path), 3, plain=False)
         if not (length_m := sum(line.chainage_m[-1] for line in lines)) <= LONGEST_M:
             raise InputError(f"it has {length_m:g} m of tunnel; are its units metres?")
-        return [line.points for line in lines], [width for _, width in _numbered(root, widths_in)]
+        return [line.points for line in lines], [width for _, width in _numbered(root, widths_in)], grid
     except _UNREADABLE as error:
         raise InputError(f"{path}: {error}") from None
 
 
-def _read(path: Path, dimension: int, join_crossings: bool, plain: bool) -> Drawing:
+def _read(path: Path, dimension: int, join_crossings: bool, plain: bool, onto: Grid | None) -> Drawing:
     root = _root_of(path)
-    lines, grid, notes = _lines_of(root, dimension, plain)
+    lines, grid, notes, to_metres = _lines_of(root, dimension, plain, onto)
     length_m = sum(line.chainage_m[-1] for line in lines)
     if not SNAP_M < length_m <= LONGEST_M:
         raise InputError(f"it has {length_m:g} m of tunnel; are its units metres?")
@@ -130,7 +143,7 @@ def _read(path: Path, dimension: int, join_crossings: bool, plain: bool) -> Draw
         notes.append(
             f"{network.apart_m:,.0f} of {length_m:,.0f} m of tunnel can't be reached from the portal"
         )
-    return Drawing(network.tunnels, grid, notes, lines, network.meetings, _radios_of(root, grid))
+    return Drawing(network.tunnels, grid, notes, lines, network.meetings, _radios_of(root, to_metres))
 
 
 def _root_of(path: Path) -> _Node:
@@ -153,15 +166,14 @@ def _numbered(root: _Node, find: Callable[[_Node], Iterator[Found]]) -> Iterator
             raise InputError(f"feature {number}: {error}") from None
 
 
-def _radios_of(root: _Node, grid: Grid | None) -> list[tuple[int, Floats]]:
+def _radios_of(root: _Node, to_metres: Callable[[Floats], Floats]) -> list[tuple[int, Floats]]:
     return [
-        (number, np.where(np.isnan(spot), spot, grid.to_metres(np.nan_to_num([spot]))[0]) if grid else spot)
+        (number, np.where(np.isnan(spot), spot, to_metres(np.nan_to_num([spot]))[0]))
         for number, spot in _numbered(root, _radios_in)
     ]
 
 
-def _lines_of(root: _Node, dimension: int, plain: bool) -> tuple[list[Tunnel], Grid | None, list[str]]:
-    """In metres."""
+def _lines_of(root: _Node, dimension: int, plain: bool, onto: Grid | None = None) -> _Lines:
     found = list(_numbered(root, _lines_in))
     drawn, features = [line for _, line in found], [number for number, line in found for _ in line.points]
     if not drawn:
@@ -169,7 +181,10 @@ def _lines_of(root: _Node, dimension: int, plain: bool) -> tuple[list[Tunnel], G
     points = np.concatenate([line.points for line in drawn])
     missing, points = np.isnan(points[:, 2]), np.nan_to_num(points)
     grid, notes = _grid_of(_crs_of(root), points, dimension == 3 and not plain)
-    points = points if grid is None else grid.to_metres(points)
+    to_metres: Callable[[Floats], Floats] = np.asarray if grid is None else grid.to_metres
+    if grid and onto and onto.can_take(grid):
+        grid, to_metres = onto, partial(onto.taken, other=grid)
+    points = to_metres(points)
     points[missing & (not plain), 2] = np.nan
     if dimension == 3 and missing.any() and not missing.all():
         notes.append(
@@ -178,7 +193,7 @@ def _lines_of(root: _Node, dimension: int, plain: bool) -> tuple[list[Tunnel], G
         )
     pieces = np.split(points, np.cumsum([len(line.points) for line in drawn])[:-1])
     lines = [Tunnel(piece, line.haulage) for piece, line in zip(pieces, drawn, strict=True)]
-    return with_heights(lines), grid, notes
+    return _Lines(with_heights(lines), grid, notes, to_metres)
 
 
 def _scaled(lines: list[Tunnel], of_heights: float) -> list[Tunnel]:
@@ -245,8 +260,11 @@ def _in_space(positions: list[list[float]]) -> Floats:
 def _crs_of(root: _Node) -> str | None:
     """Any object may name it. GDAL does at the root, and PostGIS in each geometry."""
     names = list(dict.fromkeys(_crs_names_in(root)))
-    if other := next((name for name in names[1:] if crs_named(name) != crs_named(names[0])), None):
-        raise InputError(f"it has several coordinate systems, {names[0]} and {other}; save it with one crs")
+    for other in names[1:]:  # GeoJSON has longitude first, whatever its crs says.
+        if not crs_named(other).equals(crs_named(names[0]), ignore_axis_order=True):
+            raise InputError(
+                f"it has several coordinate systems, {names[0]} and {other}; save it with one crs"
+            )
     return next(iter(names), None)
 
 

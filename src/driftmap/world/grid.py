@@ -89,6 +89,16 @@ class Grid(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
         points = (points - (self.origin or 0.0)) / self.units_m[: points.shape[1]]
         return points if self.portal is None else transformed(self._local_crs(), crs_named(self.crs), points)
 
+    def can_take(self, other: "Grid") -> bool:
+        """Whether that one's coordinates can be converted to its own."""
+        return other.crs == self.crs or all(crs_named(each.crs).geodetic_crs for each in (self, other))
+
+    def taken(self, points: Floats, other: "Grid") -> Floats:
+        """Points in that one's coordinates, as metres on this grid. The origin is not added."""
+        if other.crs != self.crs:
+            points = transformed(crs_named(other.crs), crs_named(self.crs), points)
+        return Grid(self.crs, self.portal, (*self.units_m[:2], other.units_m[2])).to_metres(points)
+
     def _local_crs(self) -> "CRS":
         """Its scale is true to a millionth within 9 km of the portal."""
         from pyproj.crs import ProjectedCRS

@@ -35,13 +35,16 @@ DRAWING_STEP_M = 5.0
 class Shift:
     """Holds the mine and the routes. Measurements and link events are made as they are asked for."""
 
-    def __init__(self, scenario: Scenario, hung: Mapping[int, list[float]] | None = None) -> None:
-        """`hung` is where earlier shifts have left their tags, by id. A drawn mine keeps them."""
+    def __init__(
+        self, scenario: Scenario, hung: Mapping[int, list[float]] | None = None, grid: Grid | None = None
+    ) -> None:
+        """`hung` is where earlier shifts have left their tags, by id. A drawn mine keeps them, and `grid`."""
         self.scenario, self.name, self.duration_s = scenario, scenario.name, scenario.duration_s
         self.shared_channel = scenario.radio.shared_channel
         chance = Chance(scenario.seed)
         digging = chance if scenario.mine.seed is None else Chance(scenario.mine.seed)
         self.grid: Grid | None = None
+        self.drawing_origin = scenario.mine.origin if scenario.mine.centre_lines else ()
         self.notes: list[str] = []
         drawing = None
         if scenario.mine.centre_lines is None:
@@ -49,7 +52,8 @@ class Shift:
             tunnels = dig(scenario, digging.generator("layout"))
         else:
             path, plain = Path(scenario.mine.centre_lines), scenario.tags.along == "tunnels"
-            drawing = read_drawing(path, scenario.dimension, scenario.mine.join_crossings, plain)
+            grid = grid and msgspec.structs.replace(grid, origin=())
+            drawing = read_drawing(path, scenario.dimension, scenario.mine.join_crossings, plain, grid)
             tunnels, grid, self.notes = drawing.tunnels, drawing.grid, drawing.notes
             self.grid = grid and msgspec.structs.replace(grid, origin=scenario.mine.origin)
         self.mine = Mine(GROUPS[scenario.dimension], tunnels)

@@ -9,16 +9,22 @@ from os import PathLike
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import shapely
+from scipy.spatial import KDTree
 
 from driftmap.model.arrays import Floats, Ints
+from driftmap.model.datum import Datum
+from driftmap.model.errors import InputError
 from driftmap.world.centre_lines import read_widths
+from driftmap.world.grid import Grid
 from driftmap.world.legs import SNAP_M
 from driftmap.world.slabs import SEAM_M, STOREY_M, slabs_of
 
 _LEVEL_M = 20.0  # How far a level reaches at least. It is further than a tag can be seen.
 _CELL_M = np.array([8.0, 8.0, 1.0])  # Slabs in one such cell share a level, if they are on one.
+_NEARER = 10.0  # A tunnel's end speaks for the reading that has a vertex so many times nearer to it.
 
 
 class Level(NamedTuple):
@@ -35,12 +41,16 @@ class Floors(NamedTuple):
     feet: Floats  # The spot on that slab's floor that is nearest to the point,
     gaps_m: Floats  # and how far off it is in plan.
     asides_m: Floats  # From the point to the slab's centre line.
+    widths_m: Floats
 
 
 class Walls:
     """Each stands at half a tunnel's width from its centre line. A free end is a face, but for the portal."""
 
-    def __init__(self, lines: Sequence[Floats], widths_m: Sequence[float]) -> None:
+    def __init__(self, lines: Sequence[Floats], widths_m: Sequence[float], grid: Grid | None = None) -> None:
+        """The lines are in metres: on the drawing's own `grid`, if it has one."""
+        self._lines, self._widths_m, self._grid = lines, widths_m, grid
+        self._laid: tuple[Datum, Walls] | None = None
         self._slabs = slabs_of(lines, widths_m)
         self._tree = shapely.STRtree(self._slabs.outlines)
         self._levels: dict[int, Level] = {}
@@ -54,6 +64,29 @@ class Walls:
         """From GeoJSON centre lines. `width_m` is for those that have no property of that name."""
         return cls(*read_widths(Path(path), width_m))
 
+    @property
+    def is_origin_assumed(self) -> bool:
+        """Whether its metres count from its own first vertex, which an edit may have moved."""
+        return self._grid is not None and self._grid.portal is not None
+
+    def laid_on(self, datum: Datum) -> "Walls":
+        """The same walls in the metres of a map with that datum."""
+        if datum == Datum():
+            return self
+        if not (laid := self._laid) or laid[0] != datum:
+            laid = self._laid = datum, self._moved_to(datum)
+        return laid[1]
+
+    def _moved_to(self, datum: Datum) -> "Walls":
+        points, own, onto = np.vstack(self._lines), self._grid, msgspec.convert(datum.grid, Grid | None)
+        origin = np.pad(datum.origin, (0, 3 - len(datum.origin)))
+        if own and onto and onto.can_take(own):
+            points, own = onto.taken(own.from_metres(points), own) + origin, None
+        elif self.is_origin_assumed or (not (onto and onto.portal) and _lacks_origin(points, datum)):
+            points = points + origin
+        ends = np.cumsum([len(line) for line in self._lines])
+        return Walls(np.split(points, ends[:-1]), self._widths_m, own)
+
     def floors_near(self, points: Floats, within_m: Floats | float) -> Floors:
         plan = points[:, :2]
         spots = shapely.points(plan)
@@ -62,7 +95,7 @@ class Walls:
         feet = shapely.get_coordinates(shapely.shortest_line(slabs.outlines, spots[at]))[::2]
         centres = slabs.abreast(feet)
         gaps_m, asides_m = (np.linalg.norm(each - plan[at], axis=1) for each in (feet, centres[:, :2]))
-        return Floors(at, rows, np.c_[feet, centres[:, 2]], gaps_m, asides_m)
+        return Floors(at, rows, np.c_[feet, centres[:, 2]], gaps_m, asides_m, 2 * slabs.halves_m)
 
     def next_to(self, slab: int) -> list[int]:
         """The slabs that a vehicle can drive on to from that one."""
@@ -100,3 +133,18 @@ class Walls:
             steps_m = np.abs(own.abreast(spots)[:, 2] - others.abreast(spots)[:, 2])
             self._overlaps[slab] = rows[steps_m <= SNAP_M].tolist(), rows[steps_m > STOREY_M].tolist()
         return self._overlaps[slab]
+
+
+def _lacks_origin(points: Floats, datum: Datum) -> bool:
+    """Whether vertices in plain metres are as in the fleet's drawing, and not yet as on the map."""
+    if not any(datum.origin):
+        return False
+    marks = np.reshape(datum.marks, (-1, len(datum.origin)))
+    mapped_m, drawn_m = KDTree(points[:, : marks.shape[1]]).query([marks, marks - datum.origin])[0]
+    as_drawn, as_mapped = (_NEARER * drawn_m < mapped_m).sum(), (_NEARER * mapped_m < drawn_m).sum()
+    if as_drawn == as_mapped:
+        raise InputError(
+            f"the fleet added mine.origin, {list(datum.origin)}, to its drawing, and this one is too unlike "
+            "that to say whether it needs the same; use the drawing of the fleet's present shift"
+        )
+    return bool(as_drawn > as_mapped)

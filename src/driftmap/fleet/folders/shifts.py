@@ -98,6 +98,7 @@ class FurtherShift:
         self.stations = stations_of(self.today)
         known = about(self.today)
         self.grid, self._tunnels = known.grid or earlier.about.grid, known.tunnels or earlier.about.tunnels
+        self.drawing_origin = (known if known.tunnels else earlier.about).drawing_origin
         self._unheld = known.origin_robot if earlier.has_frame else None  # As in a converted data set.
         self._clocks_s = earlier.clocks_with(self.today)
         self.start_t = earlier.end_t  # It is added to the day's `t`, so that a log's times never go back.
@@ -228,4 +229,4 @@ def _another_day(shift: Shift, earlier: Earlier, seed_given: bool) -> Shift:
         mine = replace(
             mine, seed=seed if mine.seed is None else mine.seed, length_m=mine.length_m or length_m
         )
-    return Shift(replace(scenario, mine=mine), earlier.true_tags())
+    return Shift(replace(scenario, mine=mine), earlier.true_tags(), earlier.about.grid)

@@ -26,6 +26,7 @@ from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import Cut
 from driftmap.fleet.roll import Roll
+from driftmap.formats.recording import datum_of
 from driftmap.model.errors import InputError
 from driftmap.model.source import FaultEvent, Source, relays_of, role_of
 from driftmap.radio.relay import Relay
@@ -71,7 +72,7 @@ class Machine:
     def __init__(self, job: Assignment, nursery: Nursery, progress: Progress, stack: contextlib.ExitStack):
         plan, layout = job.plan, job.layout
         self.job, self.progress, self._stack = job, progress, stack
-        self.clock = nursery.clock
+        self.clock, self._datum = nursery.clock, datum_of(job.source)
         options = f"{plan.fingerprint} {len(job.source.robots)} {job.source.duration_s}"
         self.roll = Roll(layout, job.index, options, plan.patience_s, self.clock, job.pace)
         may_return = len(job.plan.hosts) > 1 and job.plan.settle_s is not None
@@ -125,6 +126,7 @@ class Machine:
             shared_channel=getattr(job.source, "shared_channel", False),
             is_relay=robot in relays_of(job.source),
             owed=past.measurements if past else 0,
+            datum=self._datum,
         )
 
     async def enrol(self, robot: int, near: Sequence[int]) -> None:
