@@ -42,3 +42,11 @@ def test_the_engines_parts_meet_only_in_the_engine():
     for part in *apart, "chain", "wire":
         imported = imported_by(f"engines/clustered/{part}", "driftmap.engines.clustered")
         assert imported and imported.isdisjoint(apart - {part} | joining), part
+
+
+def test_a_robot_inverts_only_where_rounding_cannot_stop_it():
+    packages = "engines", "gaussian", "outliers", "robot", "upgrade"
+    texts = {x: x.read_text(encoding="utf-8") for name in packages for x in (PACKAGE / name).rglob("*.py")}
+    plain = [x for x, text in texts.items() if re.search(r"np\.linalg\.(inv|solve|cholesky)\b", text)]
+    unguarded = [str(x.relative_to(PACKAGE)) for x in plain if "LinAlgError" not in texts[x]]
+    assert not unguarded, "use solve, inverse and cholesky from gaussian/regular.py"

@@ -19,4 +19,4 @@ rounded away. About a hundred other calls could fail in the same way.
 **Fix.** `gaussian/regular.py` has `solve`, `inverse` and `cholesky`, and the robot's code uses no others. Two modules use a failed factorisation as a test, and keep NumPy's.
 Sound results are unchanged. The module makes such numbers harmless, and not exact: what rounding has lost stays lost.
 
-**Tests.** `tests/gaussian/test_regular.py`, which also checks that no other call is left, and `tests/engines/clustered/fleet/test_odd_logs.py`.
+**Tests.** `tests/gaussian/test_regular.py` and `tests/engines/clustered/fleet/test_odd_logs.py`. `tests/test_layout.py` checks that no other call is left.

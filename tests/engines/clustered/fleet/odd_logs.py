@@ -10,7 +10,17 @@ import numpy as np
 from msgspec.structs import replace
 
 from driftmap.geometry import GROUPS, Group
-from driftmap.model.measurements import Noisy, Odometry, PosePrior, Sighting, Start, Survey, Tilt
+from driftmap.model.measurements import (
+    Closure,
+    Noisy,
+    Odometry,
+    PeerSighting,
+    PosePrior,
+    Sighting,
+    Start,
+    Survey,
+    Tilt,
+)
 from driftmap.robot.admission import MAX_ID
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.edges import STEP_M, admitted, another, made_odd, odd_noise
@@ -115,7 +125,38 @@ def odd_logs(seed):
     first, stride = [(0, 1), (0, 1), (0, 1), (7, 1000), (MAX_ID - POSES + 1, 1)][rng.integers(5)]
     for log in logs.values():
         log.measurements[:] = [_with_ids(m, first, stride) for m in log.measurements]
-    return logs | ({robots: OddLog([], 0, [])} if rng.random() < 0.15 else {})
+    logs |= {robots: OddLog([], 0, [])} if rng.random() < 0.15 else {}
+    if rng.random() < 0.15:
+        logs[0].measurements[:] = _with_odd_times(rng, logs[0].measurements)
+    return _with_odd_names(rng, logs) if rng.random() < 0.15 else logs
+
+
+def _with_odd_times(rng, log):
+    """By a clock in nanoseconds, one that runs backwards, or one that gives any number."""
+    ticks = np.arange(len(log), dtype=float)
+    wild = rng.choice([0.0, 1e-300, 1e9, 1e19, 1.7e308, -1.7e308], len(log))
+    times = [1.8e18 + 1e7 * ticks, -ticks, wild][rng.integers(3)]
+    return [replace(m, t=t) for m, t in zip(log, times.tolist(), strict=True)]
+
+
+def _with_odd_names(rng, logs):
+    """Robots and tags get the largest ids, and some closures name a robot or a pose that never comes."""
+
+    def renamed(m):
+        if isinstance(m, Sighting | Survey):
+            return replace(m, landmark=MAX_ID - m.landmark) if min(m.landmark, MAX_ID - m.landmark) % 2 else m
+        if not isinstance(m, Closure | PeerSighting):
+            return m
+        m = replace(m, peer=names[m.peer])
+        return [m, replace(m, peer=77), replace(m, peer_pose=2**62)][rng.choice(3, p=[0.8, 0.1, 0.1])]
+
+    names = {robot: robot and MAX_ID + 1 - robot for robot in logs}
+    return {
+        names[robot]: OddLog(
+            admitted(names[robot], [*map(renamed, log.measurements)]), log.driven, log.quirks
+        )
+        for robot, log in logs.items()
+    }
 
 
 def _log_of(rng, group, robot, robots):

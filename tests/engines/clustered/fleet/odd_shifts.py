@@ -17,6 +17,7 @@ from driftmap.robot.queries import (
     RobotsQuery,
     SnapshotQuery,
 )
+from driftmap.virtual.fleet import WALL_START_S
 from tests.engines.clustered.fleet.odd_logs import odd_logs
 from tests.engines.clustered.fleet.table import Table
 
@@ -24,20 +25,28 @@ from tests.engines.clustered.fleet.table import Table
 def play(seed, table_type=Table):
     """It raises whatever a robot does. Some seeds post all at once, some ask early, and some restart."""
     logs = odd_logs(seed)
-    table = table_type({x: log.measurements[: log.driven if seed % 2 else None] for x, log in logs.items()})
+    table = table_type({robot: [] for robot in logs})
+    for robot, log in logs.items():
+        post(table, robot, log.measurements[: log.driven if seed % 2 else None])
     table.run_for(1.0)
     ask_everything(table, [0] if seed % 3 == 0 else [])
     table.run_for(6.0)
     for robot, log in logs.items():
-        table.give(robot, log.measurements[len(table.logs[robot]) :])
+        post(table, robot, log.measurements)
     table.run_for(8.0)
     ask_everything(table, table.up)
     if seed % 3 == 1:
         table.reboot(0, notes={} if seed % 4 < 2 else None)
         table.run_for(8.0)
         ask_everything(table, [0])
-    assert table.acknowledged == {robot: len(log.measurements) - 1 for robot, log in logs.items()}
     return table
+
+
+def post(table, robot, log):
+    """At once, whatever its times are."""
+    wall_s = WALL_START_S + table.now_s
+    assert table.robot(robot).post(msgspec.json.encode(log), wall_s) == len(log) - 1
+    table.resume(robot)  # That wakes it.
 
 
 def ask_everything(table, robots):
