@@ -70,7 +70,9 @@ def outcomes(pairs, parts, monkeypatch, provenance=None, answers=None):
     exchange = SimpleNamespace(reachable=set(range(20)), send=send)
     for robot in range(20):
         admitted = SimpleNamespace(count_poses=min)
-        front = SimpleNamespace(robot=robot, exchange=exchange, admitted=admitted, newest_pose=0)
+        front = SimpleNamespace(
+            robot=robot, exchange=exchange, admitted=admitted, newest_pose=0, may_answer=lambda *_: True
+        )
         ends[robot] = RemotePoses(front, SimpleNamespace(ask=compute), LoopClock(), lambda: None)
     with asyncio.Runner(loop_factory=LeapingLoop) as runner:
         return runner.run(all_at_once())

@@ -23,7 +23,7 @@ from driftmap.robot.errors import Refusal
 from driftmap.robot.front import Front
 from driftmap.robot.pose_codec import PackedPosesQuery, unpack_poses
 from driftmap.robot.queries import NEWEST, Answer, PosesQuery, heading_fields
-from driftmap.robot.worker import Worker
+from driftmap.robot.worker import Worker, caught_up
 from driftmap.system.clock import Clock
 
 POSES_CHANNEL = 1
@@ -168,6 +168,7 @@ class RemotePoses:
         self._timer: asyncio.TimerHandle | None = None  # While parts wait for the budget.
 
     async def fetch(self, owner: int, query: PosesQuery) -> Answer:
+        await caught_up(self._front, self._clock)
         if len(self._transfers) >= MAX_TRANSFERS:
             raise Refusal(429, f"{MAX_TRANSFERS} queries for other robots' poses are under way already")
         ticket = secrets.randbits(32)
@@ -241,12 +242,16 @@ class RemotePoses:
                     self._send(asker, _Busy(ask.ticket))
                     return
                 del self._served[min(spare, key=lambda key: self._served[key].asked_s)]
-            answer = self._worker.ask(query, count)
+            answer = self._own_poses(query, count)
             served = self._served[asker, ask.ticket] = _Served(asyncio.create_task(answer))
             served.answer.add_done_callback(lambda _: self._send_in_turn())
         served.asked_s = now_s
         served.wanted.update(dict.fromkeys(ask.parts))
         self._send_in_turn()
+
+    async def _own_poses(self, query: PosesQuery, count: int) -> Answer:
+        await caught_up(self._front, self._clock)
+        return await self._worker.ask(query, count)
 
     def _send_in_turn(self) -> None:
         now_s = self._clock.steady_s

@@ -28,8 +28,15 @@ LARGE_JOB_S = 0.015  # Of CPU.
 TRIM_AFTER_S = 3.0  # With no large job, so that solves in quick succession reuse their memory.
 TRIM_AT_LATEST_S = 15.0  # A robot that never rests must still give back the holes in its heap.
 DISK_PATIENCE_S = 0.02  # A step that waits no longer for the disk is not held up by a query.
+_LOOK_AGAIN_S = 0.02
 
 T = TypeVar("T")
+
+
+async def caught_up(front: Front, clock: Clock, of_whole_map: bool = False) -> None:
+    """Every question about the belief waits here first, whoever asks it."""
+    while not front.may_answer(clock.steady_s, of_whole_map):
+        await asyncio.sleep(_LOOK_AGAIN_S)
 
 
 class BackThread:

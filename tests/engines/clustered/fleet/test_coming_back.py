@@ -1,5 +1,7 @@
 """What a robot does in its first moments on an old disk."""
 
+from contextlib import suppress
+
 import pytest
 
 from driftmap.audit.auditor import Auditor
@@ -58,6 +60,22 @@ def test_a_wiped_robot_answers_for_its_surroundings_while_it_fetches_the_rest():
     assert own.compared and own.near and 1 <= own.smallest_ratio <= own.median_ratio < 1.1
     with pytest.raises(Refusal, match="fetching the map"):
         front.may_answer(table.now_s, of_whole_map=True)
+
+
+@pytest.mark.parametrize("kbps", [20, 1000])
+def test_a_newcomer_gives_no_map_until_it_has_its_neighbours(kbps):
+    logs = {0: [], 1: renumbered(located(1500, 1, reach_m=0.0)), 2: renumbered(located(600, 2))}
+    table = Table(logs, [LinkEvent(0.0, 1, 2, up=True)])
+    table.wipe(0)
+    table.rest().set_link(LinkEvent(table.now_s, 0, 1, up=True, kbps=kbps))
+    table.restart(0)
+    for _ in range(6000):
+        table.run_for(0.01)
+        with suppress(Refusal):
+            if table.robot(0).front.may_answer(table.now_s, of_whole_map=True):
+                assert table.included(0) == table.included(1)
+                return
+    pytest.fail("it never gave the map")
 
 
 def test_once_it_has_given_the_map_it_never_refuses_it():

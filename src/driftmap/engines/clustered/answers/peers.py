@@ -1,10 +1,12 @@
 """The other robots' last poses: what each has said of where it is, placed on this robot's map."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
+from itertools import islice
 from math import inf
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from scipy.linalg import block_diag
 
@@ -15,30 +17,36 @@ from driftmap.engines.clustered.wire import whereabouts as wire
 from driftmap.engines.clustered.wire.lineage import name_of
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
-from driftmap.gaussian.factor import MINE, frame_name
+from driftmap.gaussian.factor import MINE, PoseKey, frame_name
 from driftmap.geometry import Group
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import LastPose
 from driftmap.model.messages import Change
 from driftmap.outliers.belief import Belief
 
-_KEPT = 3  # States of each life. A state may overtake the term that brings its tags.
+NOTE = b"last words"
+_KEPT = 4  # States of each life. A state may overtake the term that brings its tags.
 _NUDGE = 1e-5
 Anonymous = Sequence[tuple[int, int, int, int, int]]  # Robot, first seq, last seq, tag and the belief's id.
+_Source = tuple[int, int, bytes]  # A robot, one of its lives, and a state of that life's.
 
 
 class Word(NamedTuple):
     robot: int
     said: Whereabouts
     heard_s: float
+    life: int
+    body: bytes
 
 
 class Heard:
-    """Each life's newest states, which are read only for a query."""
+    """Each life's newest states, and each robot's last that could be placed, which is kept in the notes."""
 
-    def __init__(self) -> None:
+    def __init__(self, notes: Mapping[bytes, bytes]) -> None:
+        noted = msgspec.msgpack.decode(notes[NOTE], type=list[_Source]) if NOTE in notes else []
+        self._placed = dict.fromkeys(noted, inf)  # With the time when each was heard, as in the next.
         self._bodies: dict[tuple[int, int], dict[bytes, float]] = defaultdict(dict)
-        self._undated: list[tuple[dict[bytes, float], bytes]] = []
+        self._undated: list[tuple[dict[Any, float], object]] = [(self._placed, source) for source in noted]
 
     def apply(self, change: Change) -> None:
         for record in change.added:
@@ -55,27 +63,59 @@ class Heard:
                 bodies[body] = now_s
         self._undated = []
 
+    def keep(self, placeable: Sequence[Word]) -> dict[bytes, bytes | None]:
+        """Returns the notes by which those robots stay listed, whatever becomes of their later words."""
+        before, robots = self._placed, {word.robot for word in placeable}
+        self._placed = {source: heard_s for source, heard_s in before.items() if source[0] not in robots}
+        self._placed |= {(word.robot, word.life, word.body): word.heard_s for word in placeable}
+        return {} if self._placed.keys() == before.keys() else {NOTE: msgspec.msgpack.encode([*self._placed])}
+
     def words(self, own: int, outcasts: Container[int]) -> dict[int, list[Word]]:
-        """By robot, the newest pose first. One that was posted again to a new disk keeps its first time."""
+        """By robot, the newest pose first."""
+        lives = dict(self._bodies)
+        for (robot, life, body), heard_s in self._placed.items():
+            if body not in (bodies := lives.get((robot, life), {})):
+                lives[robot, life] = {body: heard_s} | bodies
         found = defaultdict(list)
-        for (robot, life), bodies in sorted(self._bodies.items()):
+        for (robot, life), bodies in sorted(lives.items()):
             for body, heard_s in reversed(bodies.items()):
                 state = State.from_bytes(body, with_where=True)
                 if state.where and robot != own and name_of(robot, life) not in outcasts:
                     rank = -state.where.pose, -(state.done.measurements if state.done else -1)
-                    found[robot].append((rank, Word(robot, state.where, heard_s)))
+                    found[robot].append((rank, Word(robot, state.where, heard_s, life, body)))
         return {
             x: _dated([word for _, word in sorted(some, key=lambda x: x[0])]) for x, some in found.items()
         }
 
 
 def _dated(words: list[Word]) -> list[Word]:
+    """A life's newest word has the best clock. A pose posted again to a new disk keeps its first time."""
+
     def earliest(word: Word) -> Word:
         alike = [x for x in words if x.said.pose == word.said.pose]
-        said = word.said._replace(ticks=min(x.said.ticks for x in alike))
+        ticks = {x.life: x.said.ticks for x in reversed(alike)}
+        said = word.said._replace(ticks=min(ticks.values()))
         return word._replace(said=said, heard_s=min(x.heard_s for x in alike))
 
     return [*map(earliest, words)]
+
+
+class Parents(NamedTuple):
+    """The variables that a word hangs from, as one row each, and the number of their frame."""
+
+    word: Word
+    frame: int
+    pins: Ints
+    tags: Ints
+    plumbs: list[PoseKey]
+
+
+def parents_of(
+    group: Group, belief: Belief, anonymous: Anonymous, words: dict[int, list[Word]]
+) -> Iterator[Parents]:
+    """For the first of each robot's words that the belief can place."""
+    for some in words.values():
+        yield from islice(filter(None, (_parents(group, belief, anonymous, word) for word in some)), 1)
 
 
 class _Hung(NamedTuple):
@@ -91,19 +131,15 @@ class _Hung(NamedTuple):
 def last_poses(
     group: Group, belief: Belief, anonymous: Anonymous, used: Coverage, words: dict[int, list[Word]]
 ) -> list[LastPose]:
-    """The first of each robot's words that the belief can place."""
     alike = defaultdict(list)
-    for some in words.values():
-        if found := next(filter(None, (_hung(group, belief, anonymous, used, word) for word in some)), None):
-            frame, hung = found
-            alike[frame, len(hung.pins), len(hung.points), len(hung.plumbs)].append(hung)
+    for parents in parents_of(group, belief, anonymous, words):
+        hung = _hung(group, belief, used, parents)
+        alike[parents.frame, len(hung.pins), len(hung.points), len(hung.plumbs)].append(hung)
     poses = (pose for (frame, *_), some in alike.items() for pose in _placed(group, belief, frame, some))
     return sorted(poses, key=lambda pose: pose.robot)
 
 
-def _hung(
-    group: Group, belief: Belief, anonymous: Anonymous, used: Coverage, word: Word
-) -> tuple[int, _Hung] | None:
+def _parents(group: Group, belief: Belief, anonymous: Anonymous, word: Word) -> Parents | None:
     said, seen = word.said, dict(zip(word.said.tags, word.said.seen, strict=False))
     if len(said.offset) not in (0, group.dof):
         return None
@@ -120,14 +156,22 @@ def _hung(
     plumbs = [belief.plumb_of(belief.origin_of(frame))] * (wire.UP in said.tags)
     if frame and MINE in plumbs:
         return None
+    return Parents(word, frame, pins, tags, plumbs)
+
+
+def _hung(group: Group, belief: Belief, used: Coverage, parents: Parents) -> _Hung:
+    word, frame, pins, tags, plumbs = parents
+    said = word.said
     believed, points, covariance = (column[0] for column in belief.groups(word.robot, pins, tags, plumbs))
     hung = _Hung(word, believed, points, covariance, belief.poses(plumbs))
     # A sighting that the belief doesn't have yet may be of a tag's other place.
     if (is_ahead := ~used.covers(word.robot, said.seen)).any():
-        elsewhere = belief.ambiguity([*seen], belief.origin_of(frame)) * is_ahead[:, None, None]
+        elsewhere = (
+            belief.ambiguity(said.tags[: len(said.seen)], belief.origin_of(frame)) * is_ahead[:, None, None]
+        )
         of_tags = slice(pins.size * group.dof, pins.size * group.dof + points.size)
         covariance[of_tags, of_tags] += block_diag(*elsewhere)
-    return frame, hung
+    return hung
 
 
 def _placed(group: Group, belief: Belief, frame: int, some: Sequence[_Hung]) -> Iterator[LastPose]:
@@ -158,7 +202,7 @@ def _placed(group: Group, belief: Belief, frame: int, some: Sequence[_Hung]) -> 
         covariance *= belief.noisy.get(robot, 1.0) ** 2
     axes = group.along_frame_axes(means)
     wide = belief.widened(means, axes @ (plain + plain.mT) / 2 @ axes.mT, origin, hosts)
-    for (robot, said, heard_s), mean, covariance in zip(words, means, wide, strict=True):
+    for (robot, said, heard_s, *_), mean, covariance in zip(words, means, wide, strict=True):
         for doubt in in_stretches(robot, belief, dim):
             covariance += doubt.variances(np.array([said.pose]), mean[None], dof)[0]
         yield LastPose(robot, said.pose, said.t, said.taken_s, heard_s, frame_name(origin), mean, covariance)

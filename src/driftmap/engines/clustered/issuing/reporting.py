@@ -1,12 +1,19 @@
 """Keeps the robot's word on where it is, which rides in its state."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+
+import numpy as np
 
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.path.issued import Issued
+from driftmap.engines.clustered.path.lags import lags_of
 from driftmap.engines.clustered.path.locating import located, newest_issued
 from driftmap.engines.clustered.wire.rounding import TICKS_PER_S
-from driftmap.engines.clustered.wire.whereabouts import Whereabouts
+from driftmap.engines.clustered.wire.whereabouts import UP, Whereabouts
+from driftmap.gaussian.calibration import SOUND_CAMERA, Camera
+from driftmap.model.arrays import Floats
+
+_MARGIN = 1.1  # In a doubt's variance, so that not every solve makes a new word.
 
 
 class Reporting:
@@ -14,10 +21,27 @@ class Reporting:
         self._time_of = time_of
         self._given: tuple[Path, Issued, PathView] | None = None
         self._made: tuple[object, Whereabouts | None] = None, None
+        self._camera = SOUND_CAMERA
+        self._doubt: Mapping[int, Floats] = {}
 
-    def note(self, path: Path, issued: Issued, view: PathView) -> None:
+    def note(self, path: Path, issued: Issued, view: PathView, cameras: Mapping[int, Camera]) -> None:
         """How things stand after a step."""
-        self._given = path, issued, view
+        self._given, self._camera = (path, issued, view), cameras.get(path.robot, SOUND_CAMERA)
+
+    def note_doubt(self, doubt: Mapping[int, Floats]) -> bool:
+        """What a solve has added to a pose's covariance, by its id. Returns whether that has grown."""
+        if is_news := any((x > _MARGIN * self._doubt.get(pose, 0.0)).any() for pose, x in doubt.items()):
+            self._doubt = doubt
+        return is_news
+
+    def needs_fallback(self, word: Whereabouts | None, before: Whereabouts | None) -> bool:
+        """Whether peers could place the word before, and may never get the tags that this one hangs from."""
+        return bool(word and before and not self._is_mapped(word) and self._is_mapped(before))
+
+    def _is_mapped(self, word: Whereabouts) -> bool:
+        surroundings = self._given[2].surroundings if self._given else None
+        tags = np.array([tag for tag in word.tags if tag != UP], dtype=np.int64)
+        return not len(tags) or bool(surroundings and surroundings.holds(tags).all())
 
     def whereabouts(self) -> Whereabouts | None:
         if not self._given:
@@ -27,10 +51,18 @@ class Reporting:
             return None
         pose, recent = path.store.id_of(number), path.store.blocks[-3:][0].anchor
         forces = view.forces.on(recent, pose)[1].tobytes()
-        basis = pose, path.last_seq, issued.variables()[-1:].tolist(), forces
+        cover = _MARGIN * self._doubt.get(pose, np.zeros((path.group.dof,) * 2))
+        stepped_s = path.times.stepped_s(-1, path.last_seq + 1)
+        variables = issued.variables()[-1:].tolist()
+        basis = pose, path.last_seq, variables, forces, cover.tobytes(), self._camera, stepped_s
         if self._made[0] != basis:
             step = path.store.chain(max(number - 1, path.store.run_of(number)[0]), number).steps.seqs
-            taken_s = path.taken_s(int(step[0]) if len(step) else path.seq_of(pose))
+            seq = int(step[0]) if len(step) else path.seq_of(pose)
+            taken_s = path.taken_s(seq) + path.times.stepped_s(seq, path.last_seq + 1)  # By today's clock.
             bare = Whereabouts(pose, self._time_of(pose), int(taken_s * TICKS_PER_S))
-            self._made = basis, located(path.store, issued, view, bare)
+            lag = lags_of(path.store, issued, self._camera.lag, np.array([pose]))
+            self._made = (
+                basis,
+                located(path.store, issued, view, bare, cover + lag.T @ lag, self._camera.stretch),
+            )
         return self._made[1]

@@ -15,6 +15,7 @@ from driftmap.engines.clustered.wire import whereabouts as wire
 from driftmap.engines.clustered.wire.rounding import above_diagonal, flat_pose, pose_from_flat
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
 from driftmap.gaussian import regular
+from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
 # What the gains leave out may go with the map's own error, so neither is simply added to the other. A holder
@@ -36,11 +37,20 @@ def newest_issued(store: Store, issued: Issued) -> int | None:
     return first + int(np.flatnonzero(is_issued)[-1]) if is_issued.any() else None
 
 
-def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> Whereabouts | None:
-    """It follows as many tags as keep it near the batch solution, however their places may yet change."""
+def located(
+    store: Store, issued: Issued, view: PathView, bare: Whereabouts, cover: Floats, stretch: float
+) -> Whereabouts | None:
+    """It follows as many tags as keep it near the batch solution, however their places may yet change.
+
+    Its noise also has the `cover`, which is in the pose's tangent, and a camera's `stretch` of the way to it.
+    """
     segments, number = Segments(store, issued, issued.variables()), store.number_from(bare.pose)
     if bare.pose in segments.variables:
-        return bare
+        if not cover.any():
+            return bare
+        still = np.zeros(store.group.dof)
+        said = bare._replace(pin=bare.pose, offset=(0,) * len(still))
+        return _with_noise(store.group, said, still, still[None], cover)
 
     def window_over(start: int, _: int) -> tuple[int, Window]:
         start, chain, pinned = segments.chain(start, number, number)
@@ -72,7 +82,11 @@ def located(store: Store, issued: Issued, view: PathView, bare: Whereabouts) -> 
     said = said._replace(seen=(*seen[order[:count]].tolist(),))
     said = said._replace(offset=tuple(np.rint(offsets[0] / wire.STEP_M).astype(int).tolist()))
     spread = covering_spreads(window, calibration_at(store, issued, number, number))[-1]
-    return _with_noise(window, said, stated[0], left_out, spread)
+    stretched: Floats = np.zeros(group.dof)  # If all lengths grow while the tags stay, so does the offset.
+    if stretch:
+        ends = np.array([stated[0], stated[0] + stretch * offsets[0]]) / wire.levers_of(group)
+        stretched = group.difference(*pose_from_flat(group, ends))
+    return _with_noise(group, said, stated[0], left_out, spread + cover + np.outer(stretched, stretched))
 
 
 def _nudged(window: Window, pose: Floats) -> tuple[Floats, Floats]:
@@ -116,10 +130,10 @@ def _with_gains(window: Window, said: Whereabouts, places: Floats, stated: Float
 
 
 def _with_noise(
-    window: Window, said: Whereabouts, stated: Floats, left_out: Floats, spread: Floats
+    group: Group, said: Whereabouts, stated: Floats, left_out: Floats, spread: Floats
 ) -> Whereabouts:
     """In the pose's tangent, and rounded outwards."""
-    group, levers = window.group, wire.levers_of(window.group)
+    levers = wire.levers_of(group)
     errors = np.vstack([left_out * (1 + 1 / SHARE) ** 0.5, np.eye(group.dof) * wire.STEP_M / 2])
     here, there = (pose_from_flat(group, flat / levers) for flat in (stated, stated + _NUDGE * errors))
     errors = group.difference(here, there) / _NUDGE

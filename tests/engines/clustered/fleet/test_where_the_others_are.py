@@ -1,0 +1,96 @@
+"""`/v1/robots` has the covers that the owner has and true ages, and forgets nobody."""
+
+import json
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from driftmap.engines.clustered.wire import terms
+from driftmap.exchange.summing.fetch import SumFetch
+from driftmap.model.measurements import Sighting
+from driftmap.robot.queries import PosesQuery
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_calibration import seen_late
+from tests.engines.clustered.fleet.test_planners_covers import PRIOR, closure, spun
+from tests.engines.clustered.fleet.test_whereabouts import others, surveys_at
+
+
+def late_camera(log):
+    closures = [closure(pose / 20 + 1, pose, pose + 5, 0.75) for pose in range(20, 480, 12)]
+    return sorted([*seen_late(log), *closures], key=lambda m: m.t)
+
+
+def wrong_tag_size(log):
+    return [replace(m, value=[1.05 * m.value[0], m.value[1]]) if isinstance(m, Sighting) else m for m in log]
+
+
+def spin_at_the_end(log):
+    return spun(log, 488, 10, 1.0)
+
+
+@pytest.mark.parametrize("spoilt", [late_camera, wrong_tag_size, spin_at_the_end])
+def test_a_peer_covers_what_the_owner_covers(spoilt):
+    logs = {
+        0: renumbered([PRIOR, *surveys_at(0.0, 2, count=9)[::4], *drive(2, 500, step_m=0.15)]),
+        1: renumbered(spoilt(drive(2, 500, seed=1, step_m=0.15))),
+    }
+    heard = others(table := Table(logs).rest(), 0)[1]
+    [own] = json.loads(table.query(1, PosesQuery(499)))["poses"]
+    assert (heard["id"], heard["frame"]) == (499, own["frame"])
+    assert (np.diagonal(heard["covariance"]) / np.diagonal(own["covariance"])).min() > 0.9
+
+
+@pytest.mark.parametrize("wrong_s", [600.0, -600.0])
+def test_an_age_is_true_once_the_owners_clock_is_put_right(wrong_s):
+    table = Table({0: [], 1: renumbered([PRIOR, *drive(2, 100)])})
+    table.jump_clock(1, wrong_s)
+    table.rest().isolate(1)
+    table.jump_clock(1, -wrong_s)
+    table.run_for(30)
+    table.reboot(0)
+    table.heal()
+    table.run_for(10)
+    assert others(table, 0)[1]["age_s"] == pytest.approx(table.now_s - 5, abs=1)
+
+
+def explorer_behind_a_mapper():
+    """Robot 1 follows robot 0, and drives on into new ground. Robots 2 and 3 only listen."""
+    later = [replace(m, t=m.t + 10) for m in drive(2, 1400, seed=1, step_m=0.075, spacing_m=4.0)]
+    table = Table(
+        {0: renumbered([PRIOR, *drive(2, 150, step_m=0.15, spacing_m=4.0)]), 1: later, 2: [], 3: []}
+    )
+    table.isolate(3)
+    table.run_until(38)
+    assert 1 in others(table, 2)
+    return table
+
+
+def test_a_newcomer_lists_a_vehicle_whose_last_report_came_without_its_path():
+    table = explorer_behind_a_mapper()
+    table.loses = lambda letter: letter.channel == terms.CHANNEL
+    while not table.status(1).engine["terms_on_their_way"]:
+        table.run_for(0.1)
+    table.run_for(0.5)
+    table.kill(1)
+    table.heal()
+    table.run_for(10)
+    assert 1 in others(table, 3)
+
+
+def test_a_vehicle_stays_listed_through_any_number_of_such_reports_and_a_restart(monkeypatch):
+    table = explorer_behind_a_mapper()
+    ledger, take_parts = table.robot(2).front.exchange._ledger, SumFetch.take_parts
+    # From here on robot 2 gets states, and no sums.
+    monkeypatch.setattr(
+        SumFetch, "take_parts", lambda x, *given: x._ledger is ledger or take_parts(x, *given)
+    )
+    table.run_until(110)
+    table.isolate(2)
+    before = others(table, 2)[1]
+    table.reboot(2)
+    table.run_for(5)
+    after = others(table, 2)[1]
+    assert after["id"] == before["id"] < 900
+    assert after["age_s"] == pytest.approx(table.now_s - after["t"], abs=1)
