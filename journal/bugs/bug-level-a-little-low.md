@@ -1,0 +1,9 @@
+# A small `protection_m` is a little too low. Open
+
+**Found** by the fault search, once a level could be only 0.1 mm under the audit's.
+
+**How it shows.** In schedule 5173 a nearby tag has a level of 3.05 mm, where the batch has 3.18 mm.
+
+**Cause.** Not traced. Earlier cases were beside closures, whose terms have no stiffness.
+
+**Test.** `tests/open_schedules.toml`, under `protection`.
