@@ -10,4 +10,4 @@ The search had not looked while one id named two drives.
 
 **Cause.** Not traced, seed by seed.
 
-**Tests.** `tests/open_schedules.toml` lists those that still fail, under `shrinks` and `lost`.
+**Tests.** `tests/open_schedules.toml` lists those that still fail, under `shrinks`. The losses for good in 8100129, 291 and 7311 have been mended since.

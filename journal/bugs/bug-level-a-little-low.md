@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. Earlier cases were beside closures, whose terms have no stiffness.
 
-**Test.** `tests/open_schedules.toml`, under `protection`.
+**Test.** None holds it: 5173 has passed since the timing changed, with no fix. `test_a_small_protection_in_a_nearby_query_is_not_overstated` holds the side that is too high.

@@ -53,8 +53,9 @@ def test_the_others_finish_without_a_lost_machine_even_the_first(machines, tmp_p
 
 
 def test_a_finished_run_is_audited_again_with_each_machine_reading_its_own_answers(machines, tmp_path):
+    """Exit code 0 is owed only with promise 4's whole 30 s. With less, a busy machine rightly gives 3."""
     processes = [
-        machines(index, "--engine", "clustered", "--settle", 5, "--patience", 15) for index in range(3)
+        machines(index, "--engine", "clustered", "--settle", 30, "--patience", 15) for index in range(3)
     ]
     assert [finish(process)[0] for process in processes] == [0, 0, 0]
     plain = read_json(tmp_path / "0" / "report.json")
