@@ -13,6 +13,7 @@ from driftmap.formats.recording import about, datum_of
 from tests.clearance.mines import in_degrees, towards, write
 from tests.clearance.test_drawings import ALONG_THE_DRIFT, in_space
 from tests.clearance.test_routes import clear, tags
+from tests.open_bugs import open_bug
 
 SYSTEMS = None, "EPSG:3857", "+proj=utm +zone=34 +datum=WGS84 +units=ft", "EPSG:32634"
 
@@ -94,3 +95,9 @@ def test_a_fleets_robot_tells_its_client_the_grid(tmp_path):
 def test_a_map_with_no_drawing_of_its_own_says_that_the_origin_is_assumed(tmp_path):
     found = clear([[10, 0], [50, 0]], Walls.read(draw(tmp_path)), tags(ALONG_THE_DRIFT, 0.01))
     assert found.least_m > 2.4 and found.is_origin_assumed
+
+
+@open_bug("the face has moved", "Only a fleet that began from a drawing knows a grid.")
+def test_a_moved_portal_moves_no_face_on_a_map_with_no_drawing_of_its_own(tmp_path):
+    found = clear([[10, 0], [61, 0]], Walls.read(draw(tmp_path, (-3, 0))), tags(ALONG_THE_DRIFT, 0.01))
+    assert found.least_m < 0, "the face has moved"

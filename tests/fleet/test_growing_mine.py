@@ -48,3 +48,15 @@ def test_a_shift_that_an_earlier_release_began_goes_on_among_its_own_tags(tmp_pa
     as_0_4_left_it(fleet)
     claim = begin(fleet, day, **unfinished)
     assert claim.resumes and list(claim.source.measurements(0)) == list(whole.measurements(0))
+
+
+def test_a_shift_that_began_when_headings_were_the_default_goes_on_among_its_own_tags(tmp_path):
+    fleet, day = tmp_path / "fleet", drawn(tmp_path, [[[500, 0], [510, 0]], [[510, 0], [560, 40]]])
+    whole = work(
+        fleet, day, most={0: 99, 1: 99}, finished=False, overrides={"tags.along": "headings"}, settle_s=None
+    )
+    run = json.loads((fleet / "run.json").read_text())
+    del run["plan"]["overrides"]["tags.along"]
+    (fleet / "run.json").write_text(json.dumps(run | {"driftmap": "0.5.0"}))
+    claim = begin(fleet, day, settle_s=None)
+    assert claim.resumes and list(claim.source.measurements(0)) == list(whole.measurements(0))

@@ -9,6 +9,7 @@ import pytest
 from driftmap.formats import open_source
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Sighting
+from tests.open_bugs import open_bug
 from tests.world.test_centre_lines import drawn
 
 BEND = [[500 + 60 * np.sin(a), 60 - 60 * np.cos(a)] for a in np.linspace(0, 2, 41)]
@@ -72,6 +73,32 @@ def test_a_heading_that_grows_or_is_added_moves_no_tag(tmp_path, grown, settings
     before, after = (tags_of(drawn(tmp_path, lines, **settings)) for lines in (MINE, grown))
     assert len(after) > len(before) == pytest.approx(550 / 8, abs=2)
     assert_kept(before, after)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("form", ["into a later line", "into an earlier line", "past a bend"])
+def test_a_heading_that_holes_through_or_passes_a_fork_moves_no_tag(tmp_path, form, seed):
+    x, y = np.random.default_rng(seed).uniform(40, 70, 2)
+
+    def lines(more_m):
+        main, *loop = [[0, 0], [200, 0]], [[150, 0], [150, y]], [[150, y], [0, y]]
+        return {
+            "into a later line": [main, [[x, 0], [x, y - 12 + more_m]], *loop],
+            "into an earlier line": [main, *loop, [[x, y], [x, 12 - more_m]]],
+            "past a bend": [[[0, 0], [100 + more_m, 0]], [[100, 0], [100 + 2 * x, y]], [[x, 0], [x, -y]]],
+        }[form]
+
+    before, after = (tags_of(drawn(tmp_path, lines(more_m))) for more_m in (0, 12))
+    assert len(before.keys() - after.keys()) <= 1
+    assert_kept({tag: before[tag] for tag in before.keys() & after.keys()}, after)
+
+
+@open_bug("tags have moved", "A drawing doesn't say from which end a line was dug.")
+def test_a_heading_that_is_drawn_from_its_face_holes_through_and_moves_no_tag(tmp_path):
+    loop = [[0, 0], [150, 0], [150, 60], [0, 60]]
+    before, after = (tags_of(drawn(tmp_path, [loop, [[50, y], [50, 0]]])) for y in (48, 60))
+    kept = [tag for tag in before.keys() & after.keys() if np.allclose(before[tag], after[tag])]
+    assert len(kept) >= len(before) - 1, "tags have moved"
 
 
 def test_a_share_of_a_drawn_mine_has_no_tags(tmp_path):

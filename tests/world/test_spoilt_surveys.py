@@ -4,7 +4,6 @@ import json
 
 from driftmap.formats import open_source
 from driftmap.model.measurements import Survey
-from tests.open_bugs import open_bug
 
 SCENARIO = """
 robots = 4
@@ -25,7 +24,6 @@ def surveys(folder, length_m):
     return {m.landmark: m.value for r in day.robots for m in day.measurements(r) if isinstance(m, Survey)}
 
 
-@open_bug("surveys have changed", "bug-blast-spoils-other-surveys")
 def test_a_longer_tunnel_changes_no_old_survey(tmp_path):
     old, new = surveys(tmp_path, 300), surveys(tmp_path, 360)
     assert all(old[tag] == new[tag] for tag in old.keys() & new.keys()), "surveys have changed"

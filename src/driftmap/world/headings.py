@@ -1,8 +1,10 @@
 """Where tags hang in a drawn mine: at a steady chainage along each heading, from where it was broken off.
 
-Lines are taken as if they were dug: next is the first in the file that meets what is there. One that carries
-on from a face belongs to that heading, so it doesn't matter into how many legs a tunnel is cut. Nothing
-depends on a line that is dug later, or on where a heading ends, so a mine can grow and keep its tags and ids.
+Lines are taken as if they were dug: next is the first in the file that meets what is there, from its own
+start if that does. One that carries straight on from a face, or follows a short leg, belongs to that heading.
+Nothing depends on a line that is dug later, or on where a heading ends, so a mine can grow and keep its tags.
+
+With `tags.along` = "headings", a line is dug from the first line that it meets, and carries on round bends.
 """
 
 import heapq
@@ -15,13 +17,14 @@ from scipy.spatial import KDTree
 from driftmap.model.arrays import Floats, Ints
 from driftmap.world.chance import Chance
 from driftmap.world.layout import Tunnel
-from driftmap.world.legs import SAMPLE_M, SNAP_M, ends_of, foot, is_corner, reaches_m, sampled
+from driftmap.world.legs import CORNER_RAD, SAMPLE_M, SNAP_M, ends_of, foot, is_corner, reaches_m, sampled
 from driftmap.world.scenario import TagSettings
 
 WALL_M = 2.5  # From the centre line.
 HEIGHTS_M = (0.0, 2.5)
 IDS_EACH = 10_000  # A heading's ids count up from a multiple of this.
 UNTAGGED_EVERY_M = 200.0  # The `untagged` share is the far end of each such stretch.
+_FORK_RAD = np.pi / 18  # If a line bends away from a face by more, the heading may yet go on past it.
 _MORE_IDS = 10**11  # For a heading that has used up its own.
 
 
@@ -30,7 +33,7 @@ def tags_along(
 ) -> tuple[Ints, Floats]:
     """Their ids and positions. `meetings` are where lines join, other than at their ends."""
     ids, positions = [], []
-    for number, heading in _headings(lines, meetings, settings.spacing_m).items():
+    for number, heading in _headings(lines, meetings, settings).items():
         chainage_m = heading.chainage_m
         rank = np.arange(int(chainage_m[-1] / settings.spacing_m) + 1)
         along_m = (rank + 0.3 + 0.4 * chance.uniform("along", number, rank)) * settings.spacing_m
@@ -50,11 +53,13 @@ def tags_along(
     return every, np.concatenate(positions)
 
 
-def _headings(lines: list[Tunnel], meetings: Floats, spacing_m: float) -> dict[int, Tunnel]:
+def _headings(lines: list[Tunnel], meetings: Floats, settings: TagSettings) -> dict[int, Tunnel]:
     """By number. A line that begins a heading takes two numbers, as it may run both ways from there."""
     legs: dict[int, list[Floats]] = {}
     faces: dict[int, list[int]] = defaultdict(list)  # By line, the headings that have ended on it.
-    for line, root_m, met in _in_digging_order(lines, meetings):
+    by_lines = settings.along == "lines"
+    fork_rad = _FORK_RAD if by_lines else CORNER_RAD
+    for line, root_m, met in _in_digging_order(lines, meetings, by_lines):
         chainage_m, points = lines[line].chainage_m, lines[line].points
         root = lines[line].points_at(np.array([root_m]))
         sides = [
@@ -66,7 +71,7 @@ def _headings(lines: list[Tunnel], meetings: Floats, spacing_m: float) -> dict[i
             (gap_m, number)
             for number in (number for other in met for number in faces[other])
             if (gap_m := np.linalg.norm((last := Tunnel(legs[number][-1])).points[-1] - root)) <= SNAP_M
-            and (last.chainage_m[-1] < spacing_m or not is_corner(last, longer))
+            and (last.chainage_m[-1] < settings.spacing_m or not is_corner(last, longer, fork_rad))
         ]
         if carried and shorter.chainage_m[-1] < SNAP_M:
             legs[number := min(carried)[1]].append(longer.points)
@@ -78,7 +83,9 @@ def _headings(lines: list[Tunnel], meetings: Floats, spacing_m: float) -> dict[i
     return {number: Tunnel(np.vstack(points)) for number, points in legs.items()}
 
 
-def _in_digging_order(lines: list[Tunnel], meetings: Floats) -> Iterator[tuple[int, float, list[int]]]:
+def _in_digging_order(
+    lines: list[Tunnel], meetings: Floats, from_starts: bool
+) -> Iterator[tuple[int, float, list[int]]]:
     """Each line, the chainage at which it is broken into, and the lines dug before that it meets there."""
     samples = list(map(sampled, lines))
     owners = np.repeat(np.arange(len(lines)), list(map(len, samples)))
@@ -105,4 +112,6 @@ def _in_digging_order(lines: list[Tunnel], meetings: Floats) -> Iterator[tuple[i
                 if other not in dug:
                     heapq.heappush(queue, (False, other))
         dug.add(line)
+        if from_starts:
+            ways_in = [way for way in ways_in if way[2] < reach_m[2 * line]] or ways_in
         yield line, *(min(ways_in)[2:] if ways_in else (0.0, []))

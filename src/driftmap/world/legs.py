@@ -30,11 +30,11 @@ def reaches_m(legs: list[Tunnel]) -> Floats:
     return np.repeat([min(SNAP_M, leg.chainage_m[-1] / 3) for leg in legs], 2)
 
 
-def is_corner(before: Tunnel, after: Tunnel) -> bool:
+def is_corner(before: Tunnel, after: Tunnel, least_rad: float = CORNER_RAD) -> bool:
     end_m = before.chainage_m[-1]
     (arriving,) = np.diff(before.points_at(np.array([end_m - SAMPLE_M, end_m])), axis=0)
     (leaving,) = np.diff(after.points_at(np.array([0.0, SAMPLE_M])), axis=0)
-    return bool(arriving @ leaving < np.cos(CORNER_RAD) * np.linalg.norm(arriving) * np.linalg.norm(leaving))
+    return bool(arriving @ leaving < np.cos(least_rad) * np.linalg.norm(arriving) * np.linalg.norm(leaving))
 
 
 def chained(legs: list[Tunnel]) -> list[Tunnel]:

@@ -46,7 +46,7 @@ class TagSettings(Section, frozen=True):
     reach_m: Annotated[float, Meta(ge=3, le=200)] = 10.0
     untagged: Share = 0.0
     shuffled_ids: bool = False
-    along: Literal["headings", "tunnels"] = "headings"  # Of a drawn mine. A generated one's go by tunnel.
+    along: Literal["lines", "headings", "tunnels"] = "lines"  # A generated mine's always go by tunnel.
     moved: Count = 0
     moved_m: Annotated[float, Meta(gt=0, le=100)] = 1.0
 

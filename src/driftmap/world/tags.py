@@ -64,7 +64,8 @@ class Tags:
         at_portal = (np.arange(len(self.ids)) <= dim) & (scenario.control.survey != "none")
         self.surveyed: Bools = at_portal | ((turns % stride == 0) & (scenario.control.survey == "spaced"))
         self.surveys = self.positions + scenario.noise.survey_m * scenario.noise.understated * errors
-        self.wrongly_surveyed = self._spoil_surveys(scenario.outliers.wrong_surveys, rng)
+        by_id = chance.of("blunders") if drawing and scenario.tags.along == "lines" else None
+        self.wrongly_surveyed = self._spoil_surveys(scenario.outliers.wrong_surveys, rng, by_id)
         self.is_twin = self._copy_ids(scenario.outliers.twin_tags, rng)
         self._view_starts, self._views = self._views_by_cell(scenario.tags.reach_m)
 
@@ -123,13 +124,23 @@ class Tags:
         middles_s[tag[longest]] = (t - since_s / 2)[longest]
         return middles_s, gaps_s
 
-    def _spoil_surveys(self, count: int, rng: np.random.Generator) -> Bools:
-        """The portal's surveys are the last to be spoiled: the frame rests on them."""
+    def _spoil_surveys(self, count: int, rng: np.random.Generator, by_id: Chance | None) -> Bools:
+        """The portal's surveys are the last to be spoiled: the frame rests on them.
+
+        `by_id`, they are the first along the tunnels to lose a toss, so they stay as the mine grows beyond.
+        """
         control, dim = np.flatnonzero(self.surveyed), self._mine.group.dim
-        chosen = np.r_[rng.permutation(control[dim + 1 :]), control[: dim + 1]][:count]
-        directions = rng.normal(size=(len(chosen), dim))
+        portal, others = control[: dim + 1], rng.permutation(control[dim + 1 :])
+        if by_id:
+            others = others[np.lexsort((others, by_id.below(2, "toss", self.ids[others])))]
+        chosen = np.r_[others, portal][:count]
+        if by_id:
+            directions = by_id.vectors(dim, "direction", self.ids[chosen])
+            sizes_m = np.interp(by_id.uniform("size", self.ids[chosen]), (0, 1), BLUNDER_M)
+        else:
+            directions, sizes_m = rng.normal(size=(len(chosen), dim)), rng.uniform(*BLUNDER_M, len(chosen))
         directions /= np.linalg.norm(directions, axis=1, keepdims=True)
-        self.surveys[chosen] += directions * rng.uniform(*BLUNDER_M, (len(chosen), 1))
+        self.surveys[chosen] += directions * sizes_m[:, None]
         return np.isin(np.arange(len(self.ids)), chosen)
 
     def _copy_ids(self, count: int, rng: np.random.Generator) -> Bools:

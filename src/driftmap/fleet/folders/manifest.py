@@ -117,11 +117,12 @@ class Manifest:
         return self.as_begun(msgspec.structs.replace(self.plan, input=str(kept), overrides=overrides))
 
     def as_begun(self, plan: Plan) -> Plan:
-        """A kept scenario has every setting. One without `tags.along` had its tags spread over tunnels."""
+        """With the `tags.along` that was the default in its release. The earliest had no such setting."""
         with contextlib.suppress(OSError, msgspec.DecodeError, LookupError):
             kept = msgspec.json.decode((self._folder.input / "scenario.json").read_bytes())
-            if kept["mine"]["centre_lines"] and "along" not in kept["tags"]:
-                return msgspec.structs.replace(plan, overrides=plan.overrides | {"tags.along": "tunnels"})
+            along = plan.overrides.get("tags.along") or kept["tags"].get("along", "tunnels")
+            if kept["mine"]["centre_lines"] and along != "lines":
+                return msgspec.structs.replace(plan, overrides=plan.overrides | {"tags.along": along})
         return plan
 
     @property
