@@ -12,3 +12,7 @@ def test_closures_that_the_first_vehicle_rejected_unnamed_go_to_the_second():
 def test_the_search_notices_a_first_vehicle_that_yields(monkeypatch):
     monkeypatch.setattr(Marks, "_standing", lambda self: [*self._lineage.lives.values()])
     assert trial_of(used_ids(1035), "clustered").run().violation.check == "refused"
+
+
+def test_a_newcomer_that_is_still_catching_up_does_not_mix_its_log_with_the_first():
+    assert trial_of(used_ids(2001), "clustered").run().violation is None
