@@ -185,3 +185,13 @@ def test_a_renamed_drive_keeps_its_own_closures_to_a_dead_peer():
     table.destroy(OWNER)
     renamed(table, 0, SECOND, 0)
     assert table.rest().included(SECOND)[SECOND] == [[0, len(log) - 1]], "its own closures have left"
+
+
+@open_bug("the peer's path is missing", "a sum falls at once, and its other terms take seconds to come back")
+def test_a_peers_path_stays_in_the_map_all_through_a_rename():
+    table = Table({0: drive(200, 1), OWNER: drive(200, 2, 3.0), SECOND: [], SPARE: []}).rest()
+    before = table.included(0)[OWNER]
+    table.rename(0, SECOND, 0)
+    table.restart(SECOND)
+    table.run_for(1.0)
+    assert table.included(SECOND)[OWNER] == before, "the peer's path is missing"
