@@ -189,9 +189,10 @@ def test_a_renamed_drive_keeps_its_own_closures_to_a_dead_peer():
 
 @open_bug("the peer's path is missing", "a sum falls at once, and its other terms take seconds to come back")
 def test_a_peers_path_stays_in_the_map_all_through_a_rename():
-    table = Table({0: drive(200, 1), OWNER: drive(200, 2, 3.0), SECOND: [], SPARE: []}).rest()
+    table = Table({0: drive(500, 1), OWNER: drive(500, 2, 3.0), SECOND: [], SPARE: []}).rest()
     before = table.included(0)[OWNER]
     table.rename(0, SECOND, 0)
     table.restart(SECOND)
-    table.run_for(1.0)
-    assert table.included(SECOND)[OWNER] == before, "the peer's path is missing"
+    for _ in range(6):
+        table.run_for(1.0)
+        assert table.included(SECOND).get(OWNER) == before, "the peer's path is missing"
