@@ -23,3 +23,10 @@ def open_schedules():
     """The marks that `open_schedules.toml` lists, by file and test."""
     bugs = tomllib.loads(Path(__file__).with_name("open_schedules.toml").read_text())["bug"]
     return {name: open_violation(x["check"], x["detail"], x["reason"]) for x in bugs for name in x["tests"]}
+
+
+def open_bug_with_control(violation, reason):
+    """Runs a test with its `trigger`, as an open bug. Under `-m long` it also runs without, and must pass."""
+    shown = pytest.param(True, marks=open_bug(violation, reason), id="trigger")
+    control = pytest.param(False, marks=pytest.mark.long, id="control")
+    return pytest.mark.parametrize("trigger", [shown, control])

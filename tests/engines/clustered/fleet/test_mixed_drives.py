@@ -1,0 +1,31 @@
+"""A new drive under an old id that parts from the first between two marks."""
+
+from tests.engines.clustered.fleet.test_copies_of_running_disks import dead_after, onward
+from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, new_id_is_unused  # noqa: F401
+from tests.open_bugs import open_bug_with_control
+
+
+@open_bug_with_control("two drives are mixed", "holders have no mark by which to compare the two logs")
+def test_holders_do_not_mix_a_dead_robots_short_new_drive_with_its_first(trigger):
+    """In the control the new drive is long enough to pass a milestone."""
+    swap = dead_after("summed", 100 if trigger else 280)
+    swap.table.run_for(30.0)
+    assert swap.table.total("outcasts") == 3, "two drives are mixed"
+    swap.assert_first_drive_stands(1, 2, 3)
+
+
+@open_bug_with_control("measurements count under both ids", "the cut is after the last mark that agrees")
+def test_a_rename_leaves_out_the_part_of_the_old_log_that_was_posted_again(trigger):
+    swap = Swap(backup="running")
+    backed_up = swap.kept
+    if trigger:
+        swap.kept = next(each.seq for each in swap.first if each.t > swap.first[swap.kept].t + 1)
+    swap.table.isolate(0)
+    onward(swap, 400, swap.first[swap.kept - 1].t)
+    swap.table.hosts[0].feed.rewind(backed_up - 1)
+    swap.table.run_for(10.0)
+    swap.table.heal()
+    swap.table.run_for(10.0)
+    swap.assert_stalls()
+    first = swap.table.rename(0, NEW_ID).first
+    assert first == swap.kept, f"measurements count under both ids: {swap.kept - first}"

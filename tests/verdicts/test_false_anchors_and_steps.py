@@ -1,0 +1,139 @@
+"""False surveys, priors and steps that other evidence refutes, and true ones that must stay."""
+
+import json
+
+import numpy as np
+import pytest
+
+from driftmap.geometry import GROUPS
+from driftmap.robot.queries import JointQuery
+from tests.open_bugs import open_bug_with_control
+from tests.outliers import worlds
+from tests.outliers.stories import belief_of
+from tests.verdicts.mines import (
+    UNMEASURED,
+    Camera,
+    Mine,
+    Wheels,
+    cruise,
+    go,
+    there_and_back,
+)
+from tests.verdicts.told import (
+    MISSED,
+    TOO_WIDE,
+    played,
+)
+
+
+def towards(radians):
+    return np.array([np.cos(radians), np.sin(radians)])
+
+
+@open_bug_with_control(MISSED, "a survey of a tag that only lone sightings hold is never tested")
+def test_a_rough_camera_refutes_a_false_survey(trigger):
+    mine = Mine(0, 24).hang_tags(4)
+    camera = Camera(0.3, 0.05, every=4) if trigger else Camera(0.1, 0.02, every=4)
+    for robot in 0, 1:
+        mine.drive(robot, there_and_back(24, 1.5), camera, start_m=24 * robot)
+    for tag in 0, 1, 3, 6:
+        mine.survey(tag)
+    mine.survey(4, off_m=[0.5, 0])
+    played(mine).require_covered()
+
+
+@open_bug_with_control(MISSED, "a survey of a tag that only lone sightings hold is never tested")
+def test_a_hundred_ranges_refute_a_false_survey(trigger):
+    mine = Mine(1, 60, bend=0.06).hang_tags(10, wall_m=2.5)
+    for tag in range(len(mine.tags)):
+        mine.survey(tag, 0.01, off_m=0.4 * (tag == 3) * towards(1))
+    camera = Camera(0.1, UNMEASURED if trigger else 0.01, reach_m=20, every=10)
+    for robot in 0, 1:
+        mine.drive(robot, [go(60, 1.2)], camera, start_m=60 * robot, left_m=0.4 * robot)
+    played(mine).require_covered()
+
+
+@open_bug_with_control(MISSED, "the true prior goes, and no conflict is listed")
+def test_a_heading_glitch_against_a_true_prior_is_covered(trigger):
+    """The control's step jumps sideways instead."""
+    mine = Mine(1, 100, bend=0.02).hang_tags(last_m=20).hang_tags(first_m=70)
+    glitch = np.array([0, 0, 0.3] if trigger else [0, 2.0, 0])
+    wheels = Wheels(slip=lambda t, step: step + glitch if abs(t - 24) < 0.01 else None)
+    mine.drive(0, [go(100, 2)], wheels, hz=10)
+    for tag in range(len(mine.tags))[-5::2]:
+        mine.survey(tag)
+    played(mine).require_covered()
+
+
+@open_bug_with_control(MISSED, "the path bends until each of them passes")
+def test_a_run_of_false_fixes_is_rejected_or_covered(trigger):
+    """In the control only the last is false."""
+    mine = Mine(2, 60).hang_tags()
+    mine.drive(0, [go(60, 1)], Camera(every=2), hz=10)
+    for pose in range(10, 400, 10):
+        fix = mine.prior(0, pose, 0.03, 0.02)
+        if pose >= (330 if trigger else 390):
+            fix["value"][1] += 0.3
+    played(mine).require_covered()
+
+
+@open_bug_with_control(MISSED, "only the steps between two looks are rejected")
+def test_stuck_wheels_are_covered_at_one_look_a_second(trigger):
+    mine = Mine(3, 40).hang_tags()
+    wheels = Wheels(slip=lambda t, step: np.zeros(3) if 20.2 < t < 21.2 else None)
+    mine.drive(0, [go(40, 1)], wheels, Camera(every=20 if trigger else 1))
+    played(mine).require_covered()
+
+
+@open_bug_with_control(TOO_WIDE, "steps are counted by the difference of their ids")
+def test_time_stamps_as_pose_ids_change_no_verdict(trigger):
+    mine = Mine(1, 80, bend=0.02).hang_tags(5, last_m=15)
+    for robot in 0, 1:
+        mine.drive(robot, [go(80, 2)], hz=10, left_m=0.5 * robot)
+    for pose in 350, 353, 356:
+        mine.closure(1, pose, 0, pose).update(peer_pose=pose - 100, false=True)
+    if trigger:
+        for each in mine.measurements[0] + mine.measurements[1]:
+            for key in each.keys() & {"pose", "from", "to", "peer_pose"}:
+                each[key] = 1_700_000_000_000_000 + 100_000 * each[key]
+    played(mine).require_narrow()
+
+
+@open_bug_with_control(MISSED, "true claims lose to them, and no conflict is listed")
+@pytest.mark.parametrize("seed", [59, 77])
+def test_two_false_surveys_that_beat_true_claims_are_covered(seed, trigger):
+    claims, _, tags = worlds.world(GROUPS[2], seed, ["survey", "survey"] if trigger else [])
+    assert worlds.worst_sigmas(belief_of(GROUPS[2], claims), tags) < 6, MISSED
+
+
+def require_last_pose_protected(mine, robot):
+    last = len(mine.poses[robot]) - 1
+    told = json.loads(played(mine).table.query(robot, JointQuery((), (last,))))
+    error_m = np.linalg.norm(told["pose_means"][0][:2] - mine.poses[robot][last][:2])
+    [level_m], sigma_m = told["protection_m"], np.linalg.norm(told["covariance"], 2) ** 0.5
+    assert level_m is None or error_m < level_m + 5 * sigma_m, f"it is unprotected: {error_m}, {level_m}"
+
+
+@open_bug_with_control("it is unprotected", "the true closures are rejected, and no step is in doubt")
+def test_a_spin_that_only_four_closures_show_is_within_the_protection_level(trigger):
+    def spin(t, step):
+        if trigger and 10 < t < 18:
+            return np.add(step, [0.05 * np.sin(np.pi * (t - 10) / 8) ** 2, 0, 0])
+        return None
+
+    mine = Mine(0, 30, bend=0.02)
+    mine.drive(0, [cruise(30, 1)], hz=10)
+    mine.drive(1, [cruise(30, 1)], Wheels(slip=spin), hz=10)
+    for pose in 10, 30, 50, 70, 250, 252, 254, 256:
+        mine.closure(1, pose, 0, pose)
+    require_last_pose_protected(mine, 1)
+
+
+@open_bug_with_control("it is unprotected", "a stand that nothing checks is not in doubt")
+def test_a_lift_with_nothing_known_beyond_is_within_the_protection_level(trigger):
+    mine = Mine(0, 80, bend=0).hang_tags(last_m=15)
+    lift = Wheels(slip=lambda t, step: np.zeros(3) if trigger and 35 < t < 65 else None)
+    mine.drive(0, [cruise(80, 1)], lift, hz=10)
+    for tag in 0, 1, 3:
+        mine.survey(tag)
+    require_last_pose_protected(mine, 0)

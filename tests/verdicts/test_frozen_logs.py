@@ -1,0 +1,55 @@
+"""Wrong verdicts that only particular logs show. Those are in `logs/`, with their truth if it is known."""
+
+import gzip
+import json
+from pathlib import Path
+
+import msgspec
+
+from driftmap.model.measurements import Measurement, Odometry
+from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.test_calibration import converged
+from tests.open_bugs import open_bug, open_bug_with_control
+from tests.verdicts.told import MISSED, REJECTED, worst_sigmas
+
+
+def frozen(name):
+    return json.loads(gzip.decompress((Path(__file__).with_name("logs") / f"{name}.json.gz").read_bytes()))
+
+
+def settled(logs):
+    return Table(dict(enumerate(msgspec.convert(logs, list[list[Measurement]])))).rest()
+
+
+@open_bug_with_control(MISSED, "the survey is barred, and no tie is kept")
+def test_a_false_prior_against_a_glimpsed_survey_is_covered(trigger):
+    """The prior is 1 m off. Its one witness is the survey of a tag that is sighted twice."""
+    case = frozen("glimpsed_survey")
+    if not trigger:
+        case["logs"][0][0]["value"] = case["true_start"]
+    tags = {int(tag): place for tag, place in case["tags"].items()}
+    assert worst_sigmas(settled(case["logs"]).snapshot(0).landmarks, tags) < 5, MISSED
+
+
+@open_bug_with_control(MISSED, "twelve true closures that agree lose to it, with no conflict")
+def test_closures_show_that_odometry_states_far_too_little_noise(trigger):
+    case = frozen("overconfident_odometry")
+    for each in case["logs"][0]:
+        if each["kind"] == "odometry" and not trigger:
+            each["sigma"] = [0.01, 0.01, 0.003]
+    poses = settled(case["logs"]).engine(0).poses(0, len(case["poses"]), 1)
+    assert worst_sigmas(poses, case["poses"]) < 6, MISSED
+
+
+@open_bug_with_control(REJECTED, "the step is only 1.3 sigma off, but looks like a leap")
+def test_a_true_step_after_a_turn_on_the_spot_is_kept(trigger):
+    """A robot with a forward camera drives on at 4 m/s, or in the control at 1 m/s."""
+    table = settled(frozen("sudden_start")["logs" if trigger else "slow_logs"])
+    rejected = [table.logs[0][seq] for _, seq in table.snapshot(0).evidence.rejected]
+    assert not any(isinstance(each, Odometry) for each in rejected), REJECTED
+
+
+@open_bug("robot 0 inflates", "either the robot or the audit is wrong by a factor of 23")
+def test_a_short_drive_among_unsurveyed_beacons_passes_the_audit():
+    verdict = converged(settled(frozen("radio_beacons")["logs"]))
+    assert verdict.held, verdict.detail

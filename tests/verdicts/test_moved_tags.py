@@ -1,0 +1,62 @@
+"""A tag that has moved is disputed, both of its places are covered, and no other tag suffers."""
+
+import numpy as np
+
+from tests.engines.clustered.fleet.test_small_moves import TAG, passes
+from tests.open_bugs import open_bug_with_control
+from tests.verdicts.mines import (
+    Camera,
+    Mine,
+    Wheels,
+    there_and_back,
+)
+from tests.verdicts.told import (
+    DISPUTED,
+    MISSED,
+    played,
+)
+
+AVERAGED = "each lone sighting passes by itself, so the two places are averaged"
+
+
+def require_both_places(mine, tag):
+    told = played(mine)
+    told.require_covered()
+    told.require_covered(tags=mine.tags_at(np.inf))
+    assert told.status.disputed == [tag]
+
+
+@open_bug_with_control(MISSED, AVERAGED)
+def test_a_move_of_30_cm_shows_at_one_look_a_second(trigger):
+    mine = Mine(1, 40).hang_tags()
+    mine.move_tag(3, [0.162, 0.252], after_s=40)
+    mine.drive(0, there_and_back(40, 1.2), Camera(every=20 if trigger else 1))
+    require_both_places(mine, 3)
+
+
+@open_bug_with_control(MISSED, AVERAGED)
+def test_a_move_of_a_metre_shows_to_a_rough_camera(trigger):
+    mine = Mine(0, 24).hang_tags()
+    mine.move_tag(2, [1, 0], after_s=22)
+    camera = Camera(0.3, 0.05, every=4) if trigger else Camera(0.1, 0.02, every=4)
+    mine.drive(0, there_and_back(24, 1.2), camera)
+    require_both_places(mine, 2)
+
+
+@open_bug_with_control(DISPUTED, "with rough odometry a sound tag is disputed too, and the map swings")
+def test_a_tag_that_is_knocked_in_view_bends_no_map(trigger):
+    mine = Mine(11, 20).hang_tags()
+    if trigger:
+        mine.move_tag(2, [np.cos(11), np.sin(11)], after_s=14)
+    sensors = Wheels(0.014, 0.004), Camera(every=2, chance=0.8, field_rad=3.1)
+    for robot in 0, 1:
+        mine.drive(robot, there_and_back(14, 0.5), *sensors, hz=10, start_m=2 * robot)
+    told = played(mine)
+    told.require_undisputed(but=[2])
+    told.require_covered(6)
+
+
+@open_bug_with_control("the move is not disputed", "two passes may differ by more than their noise explains")
+def test_a_move_that_a_central_test_would_see_is_disputed(trigger):
+    moved = next(passes(0.05 if trigger else 0.15, 1.0))
+    assert moved.landmarks.disputed.tolist() == [TAG], "the move is not disputed"

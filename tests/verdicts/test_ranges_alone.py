@@ -1,0 +1,35 @@
+"""Sensors that give a range and no bearing."""
+
+from tests.open_bugs import open_bug_with_control
+from tests.verdicts.mines import UNMEASURED, Camera, Mine, go
+from tests.verdicts.told import DISPUTED, MISSED, played
+
+
+def pass_each_other(mine, robots, reach_m):
+    camera = Camera(0.1, UNMEASURED, reach_m=reach_m, every=10)
+    for robot in robots:
+        mine.drive(robot, [go(60, 1.2)], camera, start_m=60 * robot, left_m=0.4 * robot)
+
+
+@open_bug_with_control(MISSED, "only tags that tie singly are flipped together")
+def test_two_robots_with_ranges_alone_cover_the_mirror_image(trigger):
+    mine = Mine(0, 60, bend=0).hang_tags(10, wall_m=2.5)
+    pass_each_other(mine, [0, 1] if trigger else [0], reach_m=15)
+    worst = played(mine).nearby_sigmas([500], within_m=100).max()
+    assert worst < 6, f"{MISSED} by {worst:.1f} sigma"
+
+
+@open_bug_with_control(DISPUTED, "with no bearing, any five rejected ranges agree on a second place")
+def test_ranges_that_are_too_long_dispute_no_surveyed_beacon(trigger):
+    mine = Mine(1, 60, bend=0.06).hang_tags(10, wall_m=2.5)
+    for tag in range(len(mine.tags)):
+        mine.survey(tag, 0.01)
+    pass_each_other(mine, [0, 1], reach_m=20)
+    for sighting in mine.of_kind("sighting"):
+        if trigger and mine.rng.random() < 0.05:
+            sighting["value"][0] += mine.rng.uniform(1, 5)
+            sighting["false"] = True
+    told = played(mine)
+    told.require_undisputed()
+    told.require_kept("sighting", but=5)
+    assert told.snapshot.landmarks.covariances.max() < 0.05**2

@@ -1,0 +1,31 @@
+"""Frozen schedules that the fault search found to break a promise, for reasons that nobody has traced."""
+
+import pytest
+
+from tests.open_bugs import open_violation
+from tests.virtual.test_search import cases_in, require_no_violation
+
+MISSED = "error_bars", r"robot \d's 95% ellipses hold"
+INFLATED = "converges", r"robot \d inflates its poses' error bars"
+OPEN = {
+    8700479: open_violation(*MISSED, "with a moved tag, ellipses miss by up to 23 sigma"),
+    1010: open_violation("converges", r"robot 0 keeps \d false odometry", "odometry stands still in a turn"),
+    9920025: open_violation("converges", r"robot \d lacks its own closure", "two old disks and a death"),
+    9103758: open_violation(*MISSED, "a miss by 3 sigma in a small map, which may be an unlucky draw"),
+    8700527: open_violation(*INFLATED, "with slips, poses are 10 times too wide"),
+    8700027: open_violation(*INFLATED, "with tags glimpsed from afar, poses are 1.37 times too wide"),
+    8700153: open_violation(
+        "cut_off", ".* gives a peer_age_s", "clock jumps and lost notes add 20 s to an age"
+    ),
+}
+SLOW = {9920025, 9103758, 8700527, 8700027}
+
+
+def marked(case):
+    seed = case.world.seed
+    return pytest.param(case, marks=[OPEN[seed], *[pytest.mark.long] * (seed in SLOW)], id=str(seed))
+
+
+@pytest.mark.parametrize("case", [*map(marked, cases_in("untraced_cases.json"))])
+def test_a_schedule_that_the_search_found_keeps_every_promise(case):
+    require_no_violation(case)
