@@ -28,19 +28,20 @@ class Fix(NamedTuple):
     provenance: Provenance
     mapped: frozenset[int]  # Every tag of the map.
     near: dict[int, Place]  # The nearest tags that are in the pose's frame, and in one place only.
+    rejected: frozenset[int]  # The seqs of the robot's own rejected measurements.
 
 
-def fix_of(engine: Engine, pose: int | None, seq: int, handover: int) -> Fix:
+def fix_of(engine: Engine, robot: int, pose: int | None, seq: int, handover: int) -> Fix:
     estimate = Estimates.empty() if pose is None else engine.poses(pose, pose, 1)
-    tags = engine.landmarks()
-    near = _near(engine, estimate, tags) if len(estimate.ids) and len(tags.ids) else {}
-    return Fix(seq, handover, estimate, engine.provenance(), frozenset(tags.ids.tolist()), near)
+    tags, evidence = engine.landmarks(), engine.evidence()
+    in_one_place = tags.where(~np.isin(tags.ids, np.append(tags.disputed, evidence.anonymous[:, 3])))
+    near = _near(engine, estimate, in_one_place) if len(estimate.ids) and len(in_one_place.ids) else {}
+    rejected = frozenset(evidence.rejected[evidence.rejected[:, 0] == robot, 1].tolist())
+    return Fix(seq, handover, estimate, engine.provenance(), frozenset(tags.ids.tolist()), near, rejected)
 
 
 def _near(engine: Engine, pose: Estimates, tags: Estimates) -> dict[int, Place]:
-    dim = tags.means.shape[1]
-    in_two_places = np.isin(tags.ids, np.append(tags.disputed, engine.evidence().anonymous[:, 3]))
-    tags = tags.where((np.array(tags.frames) == pose.frames[0]) & ~in_two_places)
+    dim, tags = tags.means.shape[1], tags.where(np.array(tags.frames) == pose.frames[0])
     distances_m = np.linalg.norm(tags.means - pose.means[0, :dim], axis=1)
     if ids := tags.ids[np.argsort(distances_m)[:_NEAR_TAGS]].tolist():
         with suppress(UnanswerableError):  # An engine need not keep correlations.

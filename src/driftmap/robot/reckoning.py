@@ -17,7 +17,7 @@ from driftmap.engines.clustered.wire import singles
 from driftmap.engines.clustered.wire.topics import STATE_TOPIC, topic_of
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Provenance
-from driftmap.model.measurements import Measurement
+from driftmap.model.measurements import Measurement, Odometry
 from driftmap.model.messages import Record, SumNews
 from driftmap.robot.admission import Admitted
 from driftmap.robot.fixes import Fix
@@ -96,6 +96,8 @@ class Reckoner:
             if fix.provenance.conflicts:
                 raise NeedsSolve("a tie, which any measurement may tip")
             earlier = self._measurements(max(fix.seq + 1 - _EARLIER, 0), fix.seq)
+            if any(isinstance(m, Odometry) and m.seq in fix.rejected for m in earlier):
+                raise NeedsSolve("a false step, whose neighbours may yet be rejected too")
             self._track = Track(GROUPS[dim], self._admitted.robot, fix, earlier)
         self._track.follow(self._measurements(self._followed + 1, seq))
         self._followed = seq

@@ -20,6 +20,7 @@ from driftmap.geometry.vertical import tilt_residual
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 from driftmap.model.measurements import Closure, Measurement, Noisy, Odometry, Sighting, Tilt
+from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 from driftmap.robot.fixes import Fix
 
 # No sighting corrects these steps, so they may have a wheel's and a gyro's usual errors beside their noise.
@@ -144,6 +145,8 @@ class Track:
         )
         mean = group.compose(other.mean, move if is_forward else group.inverse(move))
         noise = self._noise([step], group.dof)[0] * self._found.get("odometry_noise", 1.0) ** 2
+        if noise.diagonal().max() >= UNKNOWN_SIGMA**2:
+            raise NeedsSolve("a step that leaves an axis unmeasured, and may start a frame")
         carry = group.adjoint(mean if is_forward else other.mean)
         self._poses[pose] = _Placed(mean, other.spread + carry @ noise @ carry.T)
         return np.asarray(noise)

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Awaitable, Callable
 
 from driftmap.robot.reckoning import Reckoned
@@ -15,8 +14,10 @@ LONGEST_GAP_S = 5.0
 class Fixing:
     """One solve runs at a time, and all who ask meanwhile share the next."""
 
-    def __init__(self, solve: Callable[[], Awaitable[Reckoned]]) -> None:
-        self._solve, self._turn = solve, asyncio.Lock()
+    def __init__(self, solve: Callable[[], Awaitable[Reckoned]], busy_s: Callable[[], float]) -> None:
+        """`busy_s` is the time spent on queries so far. A wait for a step or for neighbours earns no rest."""
+        self._solve, self._busy_s, self._turn = solve, busy_s, asyncio.Lock()
+        self._now_s = asyncio.get_running_loop().time
         self._tasks: set[asyncio.Task[Reckoned]] = set()
         self._next: asyncio.Task[Reckoned] | None = None  # It has not begun its solve.
         self._awaited_from_s = self._background_from_s = -math.inf
@@ -27,7 +28,7 @@ class Fixing:
 
     def refresh(self) -> None:
         """Solves in the background, for the next caller's sake, if that is due."""
-        if not self._tasks and time.monotonic() >= self._background_from_s:
+        if not self._tasks and self._now_s() >= self._background_from_s:
             self._start(is_awaited=False)
 
     def _start(self, is_awaited: bool) -> "asyncio.Task[Reckoned]":
@@ -43,17 +44,16 @@ class Fixing:
 
     async def _solve_in_turn(self, is_awaited: bool) -> Reckoned:
         async with self._turn:
-            await asyncio.sleep(max(self._awaited_from_s - time.monotonic(), 0.0))
-            self._next, began_s = None, time.monotonic()
+            await asyncio.sleep(max(self._awaited_from_s - self._now_s(), 0.0))
+            self._next, before_s, began_s = None, self._busy_s(), self._now_s()
             try:
                 return await self._solve()
             finally:
-                self._background_from_s = _rested_s(began_s, BACKGROUND_SHARE)
+                took_s = min(self._busy_s() - before_s, self._now_s() - began_s)  # A shift may run fast.
+                self._background_from_s = self._now_s() + _rest_s(took_s, BACKGROUND_SHARE)
                 if is_awaited:
-                    self._awaited_from_s = _rested_s(began_s, AWAITED_SHARE)
+                    self._awaited_from_s = self._now_s() + _rest_s(took_s, AWAITED_SHARE)
 
 
-def _rested_s(began_s: float, share: float) -> float:
-    """When a solve that ends now will have taken that share of the time."""
-    now_s = time.monotonic()
-    return now_s + min((now_s - began_s) * (1 / share - 1), LONGEST_GAP_S)
+def _rest_s(took_s: float, share: float) -> float:
+    return min(took_s * (1 / share - 1), LONGEST_GAP_S)

@@ -8,12 +8,15 @@ import numpy as np
 import pytest
 from scipy.linalg import eigvalsh
 
+from driftmap.exchange import Exchange
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import local_frame_name
+from driftmap.model.measurements import Odometry
 from driftmap.robot.errors import Refusal
-from driftmap.robot.queries import JointQuery, PosesQuery
+from driftmap.robot.queries import JointQuery, PosesQuery, RobotsQuery
 from tests.engines.clustered.fleet.mixed_logs import HZ, healthy_log, mixed_logs
 from tests.engines.clustered.fleet.table import Table
+from tests.open_bugs import open_bug
 
 FIELDS = "id", "t", "frame", "mean", "covariance"
 
@@ -65,6 +68,11 @@ def faults_against(full, given):
     )
 
 
+def joint_pose(table, pose):
+    joint = json.loads(table.query(0, JointQuery((), (pose,))))
+    return joint | {"id": pose, "mean": joint["pose_means"][0]}
+
+
 def faults_in(seed):
     by_version = {}
     for table in turns(mixed_logs(seed)):
@@ -72,14 +80,16 @@ def faults_in(seed):
         pose, newest = quick_pose(table), front.newest_pose
         full = next(iter(json.loads(table.query(0, PosesQuery(newest)))["poses"]), None)
         yield from (f"pose {newest}: {fault}" for fault in faults_against(full, pose))
-        if full and not table.engine(0).provenance().conflicts:  # It covers each rival's very move instead.
-            joint = json.loads(table.query(0, JointQuery((), (newest,))))
-            joint |= {"id": newest, "mean": joint["pose_means"][0]}
-            yield from (f"joint {newest}: {fault}" for fault in faults_against(full, joint))
+        if full and not table.engine(0).provenance().conflicts:  # For those, see the last test.
+            yield from (f"joint {newest}: {x}" for x in faults_against(full, joint_pose(table, newest)))
         for answers in (pose, full), (quick_pose(table), full):
             answers += (front.pulse(0.0).settled,)
             if by_version.setdefault(front.belief_version, answers) != answers:
                 yield f"an answer changed under one version at pose {newest}"
+    table.run_for(15.0)
+    [heard] = json.loads(table.query(1, RobotsQuery()))["robots"]
+    [own] = json.loads(table.query(0, PosesQuery(heard["id"], heard["id"])))["poses"]
+    yield from (f"robots: {fault}" for fault in faults_against(own, heard))
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -94,3 +104,33 @@ def test_a_healthy_vehicles_calls_seldom_wait(dim, manner):
         waits.append(table.robot(0).front.reckoned() is None)
         assert table.pose(0).frame == "mine"
     assert sum(waits[HZ:]) <= 3
+
+
+def test_once_late_sightings_show_a_spin_the_steps_since_are_covered_too():
+    log = healthy_log(0, 2, 96, late=10)
+    truth = Table({0: log}).rest().engine(0).poses(0, 95, 1).means
+    for step in (m for m in log if isinstance(m, Odometry) and 60 <= m.to < 80):
+        step.value[0] += 0.1
+    for table in turns({0: log}, poses_at_once=2):
+        if (pose := table.pose(0)).id >= 72 and pose.frame == "mine":
+            assert abs(pose.mean[0] - truth[pose.id, 0]) < 5 * pose.covariance[0][0] ** 0.5, pose.id
+    assert pose.frame == "mine"
+
+
+def test_the_version_changes_when_only_the_exchange_unsettles_a_robot(monkeypatch):
+    table = Table({0: healthy_log(0, 2, 20)}).rest()
+    before = table.status(0)
+    monkeypatch.setattr(Exchange, "behind", True)
+    table.robot(0).front.poll(table.now_s)
+    after = table.status(0)
+    assert (before.settled, after.settled) == (True, False)
+    assert before.belief_version != after.belief_version
+
+
+@open_bug("the joint answer has", "journal/bugs/bug-two-covers-of-a-conflict.md")
+def test_in_a_conflict_a_joint_answer_is_no_tighter_than_the_pose_alone():
+    for table in turns(mixed_logs(1)):
+        [full] = json.loads(table.query(0, PosesQuery(table.status(0).newest_pose)))["poses"]
+        assert not (faults := faults_against(full, joint_pose(table, full["id"]))), (
+            f"the joint answer has {faults}"
+        )

@@ -347,4 +347,4 @@ def test_a_reckoned_pose_has_a_sound_covariance_whatever_sigmas_are_stated(dim):
             if found := robot.front.reckoned():
                 assert np.isfinite(np.linalg.cholesky(found.estimate.covariances)).all()
                 given += 1
-    assert given > 100
+    assert given > 50

@@ -24,6 +24,7 @@ from driftmap.outliers.hypotheses.conflicts import COVERED
 from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 
 _AT_ONCE, _SPIN_REACH = 300, 40  # Poses.
+_UNSURE_STEPS = 4  # So few before the last sighting may be false, and not rejected yet.
 
 
 class Doubt(NamedTuple):
@@ -31,17 +32,16 @@ class Doubt(NamedTuple):
 
     first: int  # Pose ids. The last is not one of them.
     last: int
-    position: Floats  # Where that is, as believed.
+    position: Floats | None  # Where that is, as believed. None if `gap_m` has the lever in it.
     gap_m: float
     gap_rad: float
 
     def variances(self, ids: Ints, means: Floats, dof: int) -> Floats:
         """What to add to the covariances of those poses."""
-        dim = len(self.position)
-        sizes = np.full((len(ids), dof), self.gap_rad)
-        sizes[:, :dim] = (
-            self.gap_m + self.gap_rad * np.linalg.norm(means[:, :dim] - self.position, axis=1)[:, None]
-        )
+        dim, sizes = 2 if dof == 3 else 3, np.full((len(ids), dof), self.gap_rad)
+        sizes[:, :dim] = self.gap_m
+        if self.position is not None:
+            sizes[:, :dim] += self.gap_rad * np.linalg.norm(means[:, :dim] - self.position, axis=1)[:, None]
         sizes[(ids < self.first) | (ids >= self.last)] = 0.0
         return sizes[:, :, None] ** 2 / COVERED * np.eye(dof)
 
@@ -71,6 +71,27 @@ def in_spins(robot: int, store: Store, belief: Belief) -> Iterator[Doubt]:
         if steps:
             ids = store.id_of(max(first - steps, start)), store.id_of(min(last + steps, stop))
             yield Doubt(ids[0] + 1, ids[1] + 1, np.zeros(store.group.dim), spin_m, 0.0)
+
+
+def after_spins(store: Store, rejected: Ints) -> Iterator[Doubt]:
+    """And for the newest poses, if their steps are untested, and are like a rejected one just before.
+
+    A slow detector leaves the newest steps untested, and the wheels may still be spinning.
+    """
+    group, start = store.group, max(store.run_of(store.newest)[0], store.newest - _AT_ONCE)
+    chain = store.chain(start, store.newest)
+    steps, is_false = chain.steps.values, np.isin(chain.steps.seqs, rejected)
+    last, tested = np.flatnonzero(is_false).max(initial=0), chain.seen_from.max(initial=0)
+    if not len(sound := steps[:last][~is_false[:last]]) or tested >= min(len(steps), last + _UNSURE_STEPS):
+        return
+    errors = group.difference(sound[-1], steps[last + 1 :])
+    unlikeness = np.linalg.norm(group.difference(steps[last], steps[last + 1 :]), axis=1)
+    if count := int(np.cumprod(unlikeness < np.linalg.norm(errors, axis=1)).sum()):
+        gap_m, gap_rad = (float(np.linalg.norm(x)) for x in np.split(errors[:count].sum(axis=0), [group.dim]))
+        lever_m = float(np.linalg.norm(steps[last + 1 :, : group.dim], axis=1).sum())
+        yield Doubt(
+            int(chain.poses[last + 2]), int(chain.poses[-1]) + 1, None, gap_m + gap_rad * lever_m, gap_rad
+        )
 
 
 def beside_steps(path: Path, belief: Belief) -> Iterator[LeadIn]:
