@@ -83,8 +83,9 @@ def test_a_robot_that_crashes_fails_the_run_with_its_cause(tmp_path):
     recording = write_recording(tmp_path / "recording", [0, 1], seconds=1.0)
     engine = "tests.fleet.engines:Brittle"
     code, output = driftmap("run", recording, "--out", tmp_path / "out", "--engine", engine, "--settle", 0.5)
-    [failure] = read_json(tmp_path / "out" / "report.json")["failures"]
+    failure, *refusals = read_json(tmp_path / "out" / "report.json")["failures"]
     assert code == 1 and "robot 1 crashed" in failure and "the sums went wrong" in failure
+    assert all(each.startswith("robot 1, running at") for each in refusals)  # Its process lives on.
     assert failure in output
 
 

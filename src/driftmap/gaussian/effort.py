@@ -9,17 +9,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from math import inf
 
-# Steps times claims, which is some five seconds; but never fewer steps than the second, which is four times
-# what any sound map has taken. See journal/giving-up.md.
-WORK, LEAST_STEPS = 3_000_000, 10_000
-_FIXED_CLAIMS = 100  # A step's fixed cost is that of so many claims.
+ALLOWANCE = 30_000  # Some ten seconds, if the map is small. See journal/giving-up.md.
 
 
 @dataclass
 class Effort:
-    allowance: float = inf
     spent: int = 0
     untried: set[str] = field(default_factory=set)  # What the searches that were cut short had yet to try.
 
@@ -28,9 +23,9 @@ _current: ContextVar[Effort] = ContextVar("effort")
 
 
 @contextmanager
-def counted(claims: int) -> Iterator[Effort]:
+def counted() -> Iterator[Effort]:
     """Outside such a block, work is free."""
-    token = _current.set(effort := Effort(max(WORK // (claims + _FIXED_CLAIMS), LEAST_STEPS)))
+    token = _current.set(effort := Effort())
     try:
         yield effort
     finally:
@@ -44,7 +39,7 @@ def spend(steps: int) -> None:
 def may_try(what: str, *, is_within_bound: bool = True) -> bool:
     """Ask only when there is something to try. `is_within_bound` is about the search's own bound."""
     effort = _current.get(Effort())
-    if is_within_bound and effort.spent < effort.allowance:
+    if is_within_bound and effort.spent < ALLOWANCE:
         return True
     effort.untried.add(what)
     return False

@@ -8,6 +8,7 @@ from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.gaussian import effort
 from driftmap.model.measurements import PosePrior, Survey
 from driftmap.model.messages import Change
+from driftmap.outliers import selection
 from driftmap.outliers.hypotheses import rivals
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.odd_logs import odd_logs
@@ -40,14 +41,20 @@ def test_a_belief_that_lacks_what_an_absent_peer_had_given_is_not_settled():
     table.rest()
 
 
-@pytest.mark.parametrize(("module", "bounds"), [(effort, ["WORK", "LEAST_STEPS"]), (rivals, ["MOST_LOST"])])
-def test_a_search_that_is_cut_short_is_not_settled(monkeypatch, module, bounds):
+@pytest.mark.parametrize(("module", "bound"), [(effort, "ALLOWANCE"), (rivals, "MOST_LOST")])
+def test_a_search_that_is_cut_short_is_not_settled(monkeypatch, module, bound):
     seed_with_rivals = 6
     assert play(seed_with_rivals).settled
-    for bound in bounds:
-        monkeypatch.setattr(module, bound, 0)
+    monkeypatch.setattr(module, bound, 0)
     status = play(seed_with_rivals).status(0)
     assert status.state == "stalled" and "gave up, with rivals left to try" in status.reason
+
+
+@open_bug("it is settled with passes left", "robots with a wrong tag size reach that bound, and must settle")
+def test_a_search_that_runs_out_of_passes_is_not_settled(monkeypatch):
+    seed_with_two_passes = 5
+    monkeypatch.setattr(selection, "MAX_PASSES", 1)
+    assert not play(seed_with_two_passes).settled, "it is settled with passes left to make"
 
 
 def test_nested_searches_share_one_allowance(monkeypatch):
@@ -56,7 +63,7 @@ def test_nested_searches_share_one_allowance(monkeypatch):
 
     def watched(steps):
         spend(steps)
-        assert effort._current.get().spent < 3 * effort.LEAST_STEPS
+        assert effort._current.get().spent < 1.2 * effort.ALLOWANCE
 
     monkeypatch.setattr(effort, "spend", watched)
     table = Table({robot: log.measurements for robot, log in odd_logs(290).items()})
