@@ -64,6 +64,8 @@ def tried(seed: int, limit_s: float) -> Result:
 
 
 def described(error: BaseException) -> str:
+    while isinstance(error, SystemError) and error.__cause__:  # So a kernel passes on what interrupts it.
+        error = error.__cause__
     frames = traceback.extract_tb(error.__traceback__)
     own = [f"{Path(x.filename).stem}:{x.lineno}" for x in frames if "site-packages" not in x.filename]
     return f"{type(error).__name__}: {error} at {' < '.join(reversed(own[4:] or own))}"

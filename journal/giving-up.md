@@ -14,11 +14,12 @@ in resections. The rest had a few hundred solves, of which about half did not co
 | count only solves that don't converge | Not built. It misses the resections |
 | 15,000 steps | It would stall a test's sound belief of 35 claims, which takes 20,574 |
 | 25,000 steps | 15 of about 630 odd logs still took over 10 s on a busy machine, since a step of 400 claims costs twice one of 35 |
-| **steps that fall with the size of the map, from 30,000 to 10,000** | Chosen |
+| steps that fall with the size of the map, from 30,000 to 10,000 | 21 of 1,500 odd logs took over 10 s. I chose it, and was wrong: one robot of six with a tag size 3.5% off takes 13,598 steps |
+| **30,000 steps** | Chosen. A stall after an ordinary fault is worse than a slow solve of nonsense |
 
-What must be done is still done once the allowance is spent: each growth, the loss of trust and the last solve. So a belief can take up to 2.7 times its allowance, which was 19 s on a busy machine.
+What must be done is still done once the allowance is spent: each growth, the loss of trust and the last solve. That has taken up to 17,000 more steps.
 
-**How often it fires.** Each search's own bound counts as giving up too.
+**How often it fires.** These counts took each search's own bound for giving up too.
 
 | runs | beliefs | most steps | gave up |
 | --- | --- | --- | --- |
@@ -28,7 +29,10 @@ What must be done is still done once the allowance is spent: each growth, the lo
 | larger public pose graphs, with up to half of their closures false | 38 | 2,590 | 0 |
 | fleets of up to 12, and a robot's disk from a shift of 400, at minute 15 and at hour 4 | 638 | 722 | 0 |
 
-**What it costs.** Eight odd logs that give up were solved again with no allowance. Three converged after 10 to 15 s, with as many rejections as the bounded search had. Those would have settled, and now stall.
+Those runs had no wrong tag size, and the whole suite then showed what I had missed. With a size 1.2 to 2% off, every pass finds a few more suspects, and four fleets that must settle stalled on the bound of 8 passes.
+With no bound they took up to 16 or more. With 3.5%, the bound on rivals was reached too. So those two bounds are no flaws, and that is an expected failure. The bounds on anchors and on rounds are.
+
+**What it costs.** Eight odd logs that gave up at the smaller allowance were solved again with no allowance. Three converged after 10 to 15 s, with as many rejections as the bounded search had. Such logs would have settled, and stall if they need more than the allowance.
 Three still did not settle, and two took over 30 s.
 
 `Growth.drop` had no bound at all, and could forgive what it had just dropped. It now stops growing after 60 rounds, or when the allowance is spent, and then only drops.
@@ -41,5 +45,7 @@ In five, a robot had dropped only its own closures to a robot that had died. The
 group settles. So the rule that was kept stalls only for what no robot in reach has in its log. The dropped closures are an expected failure in `test_giving_up.py`.
 
 In the sixth, a robot lost 240 measurements of a dead peer's and said "settled", and its test accepted that. It now says `stalled`.
+
+A pull of release 0.2 is excused. It is dropped on purpose once it is stale, and an upgraded fleet would otherwise stall for a gone robot's five closures.
 
 The note is not kept on disk. A power loss may take the last 5 s of what a robot has heard, and a lost archive takes all of it, so a robot could then stall for good through no bug. So a restart ends this stall.

@@ -41,20 +41,25 @@ def test_a_belief_that_lacks_what_an_absent_peer_had_given_is_not_settled():
     table.rest()
 
 
-@pytest.mark.parametrize(("module", "bound"), [(effort, "ALLOWANCE"), (rivals, "MOST_LOST")])
-def test_a_search_that_is_cut_short_is_not_settled(monkeypatch, module, bound):
+def test_a_search_that_is_cut_short_is_not_settled(monkeypatch):
     seed_with_rivals = 6
     assert play(seed_with_rivals).settled
-    monkeypatch.setattr(module, bound, 0)
+    monkeypatch.setattr(effort, "ALLOWANCE", 0)
     status = play(seed_with_rivals).status(0)
     assert status.state == "stalled" and "gave up, with rivals left to try" in status.reason
 
 
-@open_bug("it is settled with passes left", "robots with a wrong tag size reach that bound, and must settle")
-def test_a_search_that_runs_out_of_passes_is_not_settled(monkeypatch):
-    seed_with_two_passes = 5
-    monkeypatch.setattr(selection, "MAX_PASSES", 1)
-    assert not play(seed_with_two_passes).settled, "it is settled with passes left to make"
+@open_bug(
+    "it is settled with more to try", "fleets with a wrong tag size reach these bounds, and must settle"
+)
+@pytest.mark.parametrize(
+    ("seed", "bound"),
+    [(5, (selection, "MAX_PASSES", 1)), (6, (rivals, "MOST_LOST", 0))],
+    ids=["passes", "rivals"],
+)
+def test_nor_is_a_search_that_reaches_a_bound_of_its_own(monkeypatch, seed, bound):
+    monkeypatch.setattr(*bound)
+    assert not play(seed).settled, "it is settled with more to try"
 
 
 def test_nested_searches_share_one_allowance(monkeypatch):
