@@ -6,6 +6,6 @@
 
 **Cause.** `Reckoner._follow` and `_check` in `robot/reckoning.py` weigh no closure.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Such a closure now [waits for a solve](../quick-only-where-safe.md).
 
-**Test.** `tests/engines/clustered/fleet/test_planners_covers.py::test_the_newest_pose_covers_own_closures_that_refute_it`, which is expected to fail.
+**Test.** `tests/engines/clustered/fleet/test_planners_covers.py::test_the_newest_pose_covers_own_closures_that_refute_it`.

@@ -1,6 +1,6 @@
 # On an old disk that is not fed again, `/v1/pose` ignores every solve
 
-**Found by** a tester, a model. **It is open.**
+**Found by** a tester, a model.
 
 **How it showed.** On real processes. A vehicle's folder is copied after a kill, 32 s into a drive of 60 s among tags. After the drive it is put back on that copy, and nothing more is posted.
 
@@ -12,6 +12,8 @@
 The first two are right if the rest of the log is posted again.
 
 **Cause.** The belief leaves out a short log's last poses, but `Back._fix` asks for just the newest, so each fix is empty. `Reckoner.fix` drops an empty fix and keeps the one before.
-If it is the first, `_from_fix` makes the pose the origin of a new frame. A fix at the last pose that the belief has would let the reckoner go on from there.
+If it is the first, `_from_fix` makes the pose the origin of a new frame.
+
+**Fix.** Every fix replaces the last, and an empty one gives 404. So the call withholds the same poses as `/v1/poses`, until the log is posted again.
 
 **Tests.** `test_the_newest_pose_on_an_old_disk_stays_in_the_mine` and `test_and_follows_the_news_that_its_prior_was_false` in `tests/engines/clustered/fleet/test_recorded_finds.py`.

@@ -72,6 +72,7 @@ class InlineRobot:
     def _fix(self) -> Reckoned:
         answer = self.back.answer(FixQuery(), self.front.take_events())
         assert answer.fix
+        self.front.provenance = answer.provenance
         return self.front.reckoner.fix(answer.fix)
 
     def status(self, now_s: float, wall_s: float) -> Status:

@@ -5,6 +5,7 @@ That is an estimate from a part of what the robot holds, so it is right only whi
 anything else there is no quick pose until the next fix.
 """
 
+import math
 from collections import deque
 from collections.abc import Collection, Sequence
 from itertools import islice
@@ -15,9 +16,10 @@ import numpy as np
 from driftmap.engines.clustered.contract import Draft, Subject
 from driftmap.engines.clustered.wire import singles
 from driftmap.engines.clustered.wire.topics import STATE_TOPIC, topic_of
+from driftmap.gaussian.widening import MARGIN
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Provenance
-from driftmap.model.measurements import Measurement, Odometry
+from driftmap.model.measurements import Measurement, Odometry, Sighting
 from driftmap.model.messages import Record, SumNews
 from driftmap.robot.admission import Admitted
 from driftmap.robot.fixes import Fix
@@ -27,6 +29,9 @@ from driftmap.robot.track import NeedsSolve, Track
 _RECENT = 256  # Measurements that are kept at hand, which is a few seconds' worth.
 _EARLIER = 512  # Those before a fix, whose poses a late sighting or a keyframe's step may name.
 _MOST_UNREAD = 2048  # To follow more would hold up acknowledgements.
+# Sightings that each agree may together show a sensor's error. A steady caller gets fixes in the background,
+# and one that has been away for more than these waits for one.
+_MOST_UNASKED = 256
 _SINGLES = {topic_of(Subject.SINGLE, dim): group for dim, group in GROUPS.items()}
 
 
@@ -46,6 +51,7 @@ class Reckoner:
         self._fix: Fix | None = None
         self._track: Track | None = None
         self._followed = -1  # The last seq that is in the fix or the track.
+        self._asked = -1  # The last seq as of which a pose was asked for.
         self._handovers = 0
         self._first_informed = 0  # The first hand-over that takes all the news so far to the engine.
 
@@ -71,9 +77,17 @@ class Reckoner:
         self._fix, self._track, self._followed = fix, None, fix.seq
         return Reckoned(fix.estimate, fix.provenance, unsolved_news=fix.handover < self._first_informed)
 
-    def at(self, seq: int) -> Reckoned | None:
-        """The newest pose as of that `seq`, which never goes back. None if that takes a new fix."""
-        if (fix := self._fix) is None or fix.handover < self._first_informed:
+    def at(self, seq: int, latest: Provenance) -> Reckoned | None:
+        """The newest pose as of that `seq`, which never goes back. None if that takes a new fix.
+
+        `latest` is of the last solve, whatever that was for.
+        """
+        found, self._asked = self._reckoned(seq, latest), seq
+        return found
+
+    def _reckoned(self, seq: int, latest: Provenance) -> Reckoned | None:
+        fix = self._fix
+        if fix is None or fix.handover < self._first_informed or not _covers_alike(fix.provenance, latest):
             return None
         try:
             if seq > self._followed:
@@ -99,13 +113,32 @@ class Reckoner:
             if any(isinstance(m, Odometry) and m.seq in fix.rejected for m in earlier):
                 raise NeedsSolve("a false step, whose neighbours may yet be rejected too")
             self._track = Track(GROUPS[dim], self._admitted.robot, fix, earlier)
-        self._track.follow(self._measurements(self._followed + 1, seq))
+        unread = self._measurements(self._followed + 1, seq)
+        if sum(isinstance(m, Sighting) and m.seq > self._asked for m in unread) > _MOST_UNASKED:
+            raise NeedsSolve("many sightings at once")
+        self._track.follow(unread)
         self._followed = seq
 
     def _measurements(self, first: int, last: int) -> list[Measurement]:
         if self.recent and (start := self.recent[0].seq) <= first:
             return list(islice(self.recent, first - start, last + 1 - start))
         return self._log.read(first, last)
+
+
+def _covers_alike(one: Provenance, other: Provenance) -> bool:
+    """Whether two solves have the same conflicts, and nearly the same errors of the sensors."""
+
+    def errors(of: Provenance) -> dict[str | int, float]:
+        found = {name: error.covered for name, error in of.calibration.items() if error.covered}
+        sizes = {robot: size - 1 for robot, size in of.tag_sizes.items()}
+        return dict(
+            [("noise_scale", of.noise_scale), ("odometry_noise", 1.0), *found.items(), *sizes.items()]
+        )
+
+    first, second = errors(one), errors(other)
+    if (one.conflicts, one.disputed, first.keys()) != (other.conflicts, other.disputed, second.keys()):
+        return False
+    return all(math.isclose(first[name], second[name], rel_tol=MARGIN - 1) for name in first)
 
 
 def _has_closure(record: Record) -> bool:

@@ -16,7 +16,7 @@ from driftmap.gaussian.gate import gate
 from driftmap.gaussian.widening import pose_turns, widened
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
-from driftmap.geometry.vertical import tilt_residual
+from driftmap.geometry.vertical import tilt_residual, up_of
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 from driftmap.model.measurements import Closure, Measurement, Noisy, Odometry, Sighting, Tilt
@@ -71,6 +71,8 @@ class Track:
         named = (pose for step in self._step_into.values() for pose in (step.from_, step.to))
         before = max((pose for pose in named if pose < self.pose), default=self.pose)
         self._pace = group.difference(self._placed(before).mean, group.identity())  # The last move.
+        self._span_s = self._t - self._step_into[before].t if before in self._step_into else 0.0  # Its time.
+        self._last_tilt = next((m for m in reversed(earlier) if isinstance(m, Tilt)), None)
         # How far the sensors' errors have moved the newest pose: each usual one, and all that were found.
         self._usual_drifts = np.zeros((group.dof, 1 + group.dof - group.dim))
         self._found_drift = np.zeros(group.dof)
@@ -86,7 +88,7 @@ class Track:
                     self._drive(m)
                 case Sighting():
                     sightings.append(m)
-                case Tilt() if self._fix.estimate.frames == [MINE_FRAME]:
+                case Tilt():
                     self._check_tilt(m)
                 case Closure(trusted=False) if m.peer != self._robot:
                     pass  # No belief uses it until the peer has tested it, or it is flooded as a record.
@@ -156,10 +158,13 @@ class Track:
         group, dim, pose = self._group, self._group.dim, max(step.from_, step.to)
         noise = self._join(step, pose)
         pace = group.difference(self._poses[self.pose].mean, self._poses[pose].mean)
-        # Three poses that are each measured from one keyframe have six variances in their second difference.
-        _require_agreement(pace - self._pace, 6 * noise, "a step unlike the last")
-
         span_s = min(max(step.t - self._t, 0.0), np.pi / GYRO_RAD_PER_S)
+        # Poses may come at uneven times, or only their time stamps may be uneven.
+        expected = self._pace, self._pace * (span_s / self._span_s if self._span_s > 0 else 1.0)
+        gap = min((pace - each for each in expected), key=np.linalg.norm)
+        # Three poses that are each measured from one keyframe have six variances in their second difference.
+        _require_agreement(gap, 6 * noise, "a step unlike the last")
+
         stretch = self._fix.provenance.tag_sizes.get(self._robot, 1.0) - 1
         usual = np.zeros(self._usual_drifts.shape)
         usual[:dim, 0] = np.hypot(WHEEL_SCALE, stretch) * pace[:dim]
@@ -170,15 +175,26 @@ class Track:
         self._usual_drifts += carry @ usual
         self._found_drift += carry @ found
         self.reckoned_s += span_s
-        self.pose, self._t, self._pace = pose, step.t, pace
+        self.pose, self._t, self._pace, self._span_s = pose, step.t, pace, span_s
 
     def _check_tilt(self, tilt: Tilt) -> None:
         group, placed = self._group, self._placed(tilt.pose)
-        up = group.rotation(group.compose(self._fix.estimate.means[0], placed.mean))[2]
+        up, spread = self._vertical()
+        up = up @ group.rotation(placed.mean)
         gaps, for_turn, _ = tilt_residual(up[None], np.array([tilt.value]), noise_roots([tilt], 2)[..., 1])
         slope = for_turn @ group.rotation(placed.mean).T
-        turns = (self._solved_spread + placed.spread)[3:, 3:]
+        turns = spread + placed.spread[3:, 3:]
         _require_agreement(gaps, self._noise([tilt], 2) + slope @ turns @ slope.mT, "a tilt that disagrees")
+
+    def _vertical(self) -> tuple[Floats, Floats]:
+        """Which way is up, and its covariance as a turn. In a local frame, the last solved tilt says so."""
+        if self._fix.estimate.frames == [MINE_FRAME]:
+            return self._group.rotation(self._fix.estimate.means[0])[2], self._solved_spread[3:, 3:]
+        if not (tilt := self._last_tilt) or tilt.seq in self._fix.rejected:
+            raise NeedsSolve("a tilt with none to agree with")
+        placed = self._placed(tilt.pose)
+        spread = placed.spread[3:, 3:] + self._noise([tilt], 2).max() * np.eye(3)
+        return self._group.rotation(placed.mean) @ up_of(np.array(tilt.value)), spread
 
     def _check_sightings(self, sightings: Sequence[Sighting]) -> None:
         group, tags = self._group, np.array([m.landmark for m in sightings])

@@ -24,12 +24,13 @@ HZ, TAGS, REACH_M = 20, 8, 10.0
 class Log:
     """One robot's drive past tags. Each method adds or spoils measurements, as of pose `now`."""
 
-    def __init__(self, rng, dim, robot, poses, keyframe=1, late=0):
+    def __init__(self, rng, dim, robot, poses, keyframe=1, late=0, jitter=0.0):
         self.rng, self.group, self.robot, self.measurements = rng, GROUPS[dim], robot, []
         group, self.peer = self.group, self
         step = np.zeros(group.dof)
         step[[0, -1]] = rng.uniform(0.05, 0.15), rng.normal(0, 0.001)
-        self.truth = group.exp(np.arange(poses)[:, None] * step)
+        self.beats = np.arange(poses) + jitter * np.sin(np.arange(poses) ** 2)
+        self.truth = group.exp(self.beats[:, None] * step)
         self.tags = np.array([tag_at(dim, tag, 4.0) for tag in range(TAGS)])
         self.add(Start, 0, pose=0)
         for pose in range(poses):
@@ -47,7 +48,7 @@ class Log:
         return renumbered(m for m in log if not (isinstance(m, Start) and m.pose == declared))
 
     def add(self, kind, now, **fields):
-        self.measurements.append(kind(seq=0, t=now / HZ, **fields))
+        self.measurements.append(kind(seq=0, t=float(self.beats[now] / HZ), **fields))
 
     def in_view(self, pose):
         ranges_m = np.linalg.norm(self.tags - self.truth[pose, : self.group.dim], axis=1)
@@ -162,7 +163,8 @@ def mixed_logs(seed, poses=80):
     return {log.robot: log.finished() for log in logs}
 
 
-def healthy_log(seed, dim, poses, **manner):
+def healthy_log(seed, dim, poses, has_prior=True, **manner):
     log = Log(np.random.default_rng(seed), dim, 0, poses, **manner)
-    log.early_prior(0, 0)
+    if has_prior:
+        log.early_prior(0, 0)
     return log.finished()

@@ -11,11 +11,13 @@ from scipy.linalg import eigvalsh
 from driftmap.exchange import Exchange
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import local_frame_name
-from driftmap.model.measurements import Odometry
+from driftmap.model.measurements import Odometry, Sighting
 from driftmap.robot.errors import Refusal
 from driftmap.robot.queries import JointQuery, PosesQuery, RobotsQuery
+from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.mixed_logs import HZ, healthy_log, mixed_logs
-from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_planners_covers import PRIOR
 from tests.open_bugs import open_bug
 
 FIELDS = "id", "t", "frame", "mean", "covariance"
@@ -97,13 +99,54 @@ def test_every_route_agrees_with_a_full_solve(seed):
     assert list(faults_in(seed)) == []
 
 
-@pytest.mark.parametrize(("dim", "manner"), [(2, {}), (2, {"keyframe": 10}), (3, {"late": 10})])
+@pytest.mark.parametrize(
+    ("dim", "manner"),
+    [(2, {}), (2, {"keyframe": 10}), (3, {"late": 10}), (3, {"has_prior": False})],
+)
 def test_a_healthy_vehicles_calls_seldom_wait(dim, manner):
     waits = []
     for table in turns({0: healthy_log(dim, dim, 200, **manner)}, poses_at_once=1):
         waits.append(table.robot(0).front.reckoned() is None)
-        assert table.pose(0).frame == "mine"
+        assert table.pose(0).frame == ("mine" if manner.get("has_prior", True) else "robot:0:0")
     assert sum(waits[HZ:]) <= 3
+
+
+def test_nor_do_steps_whose_length_varies_with_their_time():
+    for table in turns({0: healthy_log(2, 2, 100, jitter=0.2)}, poses_at_once=1):
+        assert table.status(0).newest_pose < 3 or table.robot(0).front.reckoned()
+        table.pose(0)
+
+
+def test_a_misread_tag_widens_nothing():
+    log = healthy_log(0, 2, 60)
+    for sighting in [m for m in log if isinstance(m, Sighting)][60::40]:
+        sighting.landmark = (sighting.landmark + 1) % 3
+    assert max(table.pose(0).covariance[0][0] for table in turns({0: log})) < 0.05**2
+
+
+def test_a_reckoned_pose_covers_the_gyro_bias_that_the_robot_has_found():
+    log = [m for m in drive(2, 1000, step_m=0.15) if isinstance(m, Odometry) or m.t < 25]
+    for step in (m for m in log if isinstance(m, Odometry)):
+        step.value[2] += float(np.radians(1.0) / HZ)
+    log = renumbered([PRIOR, *log])
+    table = Table({0: [m for m in log if m.t < 25]}).rest()
+    table.pose(0)
+    post(table, 0, log)
+    pose = table.pose(0)
+    assert pose.reckoned_s == pytest.approx(25)
+    assert abs(pose.mean[1]) < 2 * pose.covariance[1][1] ** 0.5
+
+
+def test_a_caller_that_was_away_gets_the_wheel_error_that_tags_have_shown_since():
+    log = [m for m in drive(2, 1550, step_m=0.15) if isinstance(m, Odometry) or m.t > 50]
+    for step in (m for m in log if isinstance(m, Odometry)):
+        step.value[0] *= 1.01
+    log = renumbered([PRIOR, *log])
+    table = Table({0: [m for m in log if m.t < 50]}).rest()
+    table.pose(0)
+    post(table, 0, log)
+    pose = quick_pose(table)
+    assert faults_against(json.loads(table.query(0, PosesQuery(1549)))["poses"][0], pose) == []
 
 
 def test_once_late_sightings_show_a_spin_the_steps_since_are_covered_too():
