@@ -5,4 +5,6 @@ is refused as a repeat, with the advice to give "the very command that began it"
 
 **Cause.** The plan's fingerprint has the absolute path of `--from`, also when the shift is in place.
 
-**Open.** `test_a_further_shift_resumes_in_a_folder_that_has_moved` shows it, as an expected failure.
+**Fix.** A shift that began in place, as its `shifts/` shows, is compared without that path.
+
+**Test.** `test_a_further_shift_resumes_in_a_folder_that_has_moved`.

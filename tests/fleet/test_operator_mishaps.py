@@ -110,7 +110,6 @@ def test_sound_disks_resume_without_the_copies_in_earlier(tmp_path, lost):
     assert resumes(out, day), "it is locked out"
 
 
-@open_bug("it is locked out", "bug-moved-fleet-cannot-resume")
 def test_a_further_shift_resumes_in_a_folder_that_has_moved(tmp_path):
     out, day = stopped_on_tuesday(tmp_path)
     assert resumes(out.rename(tmp_path / "restored"), day), "it is locked out"

@@ -8,6 +8,8 @@ from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from driftmap.engines.registry import plain_name_of
 from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
 from driftmap.fleet.folders import changeover
@@ -135,6 +137,8 @@ class Claim:
         A first `run` on one machine is timed from its start, and can be made again. A further shift can't.
         """
         run, plan, folder = self._run, self._plan, self._folder
+        if run and self._in_place and run.plan.after and folder.shifts.is_dir():
+            plan = replace(plan, after=run.plan.after)  # It began in place, wherever the folder was then.
         if not (run and run.has_plan(plan) and run.index == self._index):
             return None
         is_unaudited = run.in_audit and not folder.report.exists()
