@@ -56,10 +56,11 @@ def test_a_peer_that_is_catching_up_after_a_start_is_not_done():
     table.give(0, log[300:])
     while 0 not in table.status(2).peers:
         table.run_for(0.1)
-    assert settled_for_s(table, 2, 20.0) < 3
-    table.run_for(2.0)
-    assert table.status(0).reason == "it is hearing what its neighbours hold"
-    assert not table.status(2).settled
+    said = []  # Whether robot 2 is settled, every 0.1 s, for as long as robot 0 is catching up.
+    while table.engine(0).progress().reason == "it is hearing what its neighbours hold":
+        said.append(table.status(2).settled)
+        table.run_for(0.1)
+    assert len(said) > 100 and not any(said[29:])
 
 
 def test_what_a_settled_robot_has_heard_outlasts_a_power_loss():
