@@ -9,6 +9,10 @@ from tests.engines.clustered.contacts.trial import Trial
 from tests.open_bugs import open_bug
 
 FIRST_PIN = open_bug(r"at 1\d.\d+ s, it is \d\d mm off", "see journal/bugs/bug-opening-pin.md")
+STALE_FORCE = open_bug(
+    r"at 5\d.\d+ s, it is \d\d mm off", "a sum brings closures' forces before any pin has them"
+)
+FOLDED = open_bug(r"at 60.\d+ s, it is \d{5} mm off", "raw path that hangs from two tags in 3D folds the map")
 TRIALS = [
     Trial("sparse", "live", 1),
     Trial("bare", "lossy", 1),
@@ -17,6 +21,8 @@ TRIALS = [
     Trial("late", "live", 1),
     Trial("halting", "gaps", 5),
     pytest.param(Trial("halting", "gaps", 13), marks=FIRST_PIN),
+    pytest.param(Trial("recut", "live", 102), marks=STALE_FORCE),
+    pytest.param(Trial("sparse", "live", 105), marks=FOLDED),
 ]
 
 

@@ -63,3 +63,17 @@ def test_what_was_withdrawn_outlasts_a_restart_spreads_and_goes_when_its_sum_com
     table.run_for(10.0)
     table.rest().assert_exact(within_m=0.01)
     assert not any(x.body for x in table.hosts[2].disk.archive.live() if x.topic in RELIC_TOPICS)
+
+
+@pytest.mark.parametrize("seed", [1, 3])
+def test_a_sum_of_late_sightings_outdates_no_pin_at_the_end_of_the_path(seed):
+    log = located(400, 0)
+    late = [m for m in log if isinstance(m, Sighting) and 100 <= m.pose < 104]
+    loop = closure(399, 0, 250, [-7.45, 0, 0], sigma=[0.005, 0.005, 0.001])
+    table = Table({0: renumbered([*(m for m in log if m not in late), loop]), 1: []}).rest()
+    table.isolate(1)
+    table.give(0, late)
+    table.run_for(5.0)
+    snapshots = list(moments(table.rest(), 1, 0, seed))
+    assert [lost(snapshots[0], snapshot) for snapshot in snapshots] == [{}] * len(snapshots)
+    assert_each_is_right(snapshots, table.logs)

@@ -146,6 +146,9 @@ def test_a_disk_from_when_the_closures_were_new_counts_none_twice_and_has_their_
     owners, peers = gaps(table, owned=True), gaps(table, owned=False)
     assert owners.keys() == peers.keys()
     assert max(np.abs(owners[key] + peers[key]).max() for key in owners) < 5e-4
+    before = table.snapshot(0)
+    table.reboot(0)
+    table.rest().assert_same(before)
 
 
 @stays_raw

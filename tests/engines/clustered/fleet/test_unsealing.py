@@ -42,6 +42,9 @@ def test_it_joins_its_place():
 def test_but_not_while_a_robot_is_away_with_its_records():
     table = restarted_beside_one_peer()
     table.isolate(2)
+    table.run_until(220.0)
+    assert sealed(table)
+    table.reboot(0)
     table.run_until(400.0)
     assert sealed(table)
     assert_nothing_is_lost(list(moments(table, 2, 0, seed=1)))
