@@ -31,6 +31,11 @@ If only a courier has met both, that is undecidable: the vehicle hears just what
 
 A sum can arrive before the word that casts out its author. A robot that is catching up then uses it for a moment, beside the same drive under its new id.
 
+## The search
+
+`--aim used-ids` ran 124 fresh schedules, from seeds 1000, 2000 and 3000, with mends in between. Six failed. Seeds 1035, 2001 and 3009 are mended, and 1002 is the early sum above.
+In 3008 both vehicles start at one dock, and a closure to that pose fits both and stays with the wrong one. In 3000 a newcomer with no tags, which has yet to hear the first vehicle's marks, is 10 m from the batch. That was not traced.
+
 ## Cost
 
 Two small records for a log that begins alone, and none otherwise.

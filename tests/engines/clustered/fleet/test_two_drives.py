@@ -196,3 +196,20 @@ def test_a_peers_path_stays_in_the_map_all_through_a_rename():
     for _ in range(6):
         table.run_for(1.0)
         assert table.included(SECOND).get(OWNER) == before, "the peer's path is missing"
+
+
+def test_the_vehicle_that_keeps_the_id_gets_no_force_from_closures_that_have_moved():
+    table = mixed_up(meant := dict.fromkeys((40, 80, 120), SECOND), apart=(OWNER, SECOND, 1))
+    table.destroy(OWNER)
+    renamed(table, SECOND, SECOND, 0)
+    table.heal()
+    table.rest().assert_exact(within_m=5e-4)
+    assert peers_of(table) == meant and not table.engine(0)._mapper._closures.answered()
+
+
+@open_bug("they are used with the first drive", "nothing can test them, and their drive never heard of them")
+def test_untestable_closures_to_a_newcomer_out_of_radio_range_stay_out():
+    table = mixed_up(dict.fromkeys((41, 81, 121), SECOND), "raw", has_priors=False, apart=[SECOND])
+    renamed(table, SECOND, SECOND, 0)
+    table.heal()
+    assert 0 not in peers_of(table.rest()).values(), "they are used with the first drive"
