@@ -12,6 +12,7 @@ from tests.engines.clustered.fleet.table import renumbered
 
 STEP_NOISE, PRIOR_NOISE, CLOSURE_NOISE = (0.002, 0.0005), (0.02, 0.002), (0.05, 0.01)  # Metres and radians.
 TILT_RAD = 0.005
+STRAGGLE_S = 30.0
 CLOSURE_REACH_M = 5.0
 
 
@@ -24,6 +25,7 @@ class Sensors:
     noise: tuple[float, float] = (0.05, 0.01)  # Of a range, and of an angle.
     seen: float = 1.0  # The chance that a tag in view is sighted from a pose.
     late_s: float = 0.0  # Sightings are posted this long after their pose.
+    straggling: float = 0.0  # The share that are instead posted at any time in the next `STRAGGLE_S`.
     tilted: float = 0.0  # The chance that a pose has a tilt.
 
 
@@ -84,7 +86,7 @@ class Ring:
         for pose in self._rng.choice(len(ours), count, replace=False).tolist():
             t = self._times[robot][pose]
             is_near = np.linalg.norm(theirs[:, :dim] - ours[pose, :dim], axis=1) < CLOSURE_REACH_M
-            passed = np.flatnonzero(is_near & (self._times[peer] <= t))
+            passed = np.flatnonzero(is_near & (self._times[peer] <= t - (peer == robot)))
             if len(passed):
                 other, posted_s = int(self._rng.choice(passed)), t + self._rng.uniform(0, latest_s)
                 reading = self._noisy(self._group.between(ours[pose], theirs[other]), noise)
@@ -106,7 +108,9 @@ class Ring:
             in_view = (polar[:, 0] < sensors.reach_m) & (np.abs(polar[:, 1]) <= sensors.half_view_rad)
             for tag in np.flatnonzero(in_view & (self._rng.random(len(polar)) < sensors.seen)).tolist():
                 reading = {"value": self._rng.normal(polar[tag], sigma).tolist(), "sigma": sigma}
-                self._add(robot, Sighting, t + sensors.late_s, pose=pose, landmark=tag, **reading)
+                straggles = sensors.straggling and self._rng.random() < sensors.straggling
+                late_s = self._rng.uniform(0, STRAGGLE_S) if straggles else sensors.late_s
+                self._add(robot, Sighting, t + late_s, pose=pose, landmark=tag, **reading)
 
     def _noisy(self, pose, noise):
         group, (metres, radians) = self._group, noise

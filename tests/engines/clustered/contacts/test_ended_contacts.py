@@ -1,6 +1,6 @@
 """After every datagram, a robot still uses all that it used before, and its answer is right.
 
-Release 0.5.0 fails each of these. `benchmarks/ended_contacts.py` tries as many fresh seeds as it is asked to.
+Each of these once showed a bug. `benchmarks/ended_contacts.py` tries as many fresh seeds as it is asked to.
 """
 
 import pytest
@@ -12,6 +12,7 @@ FIRST_PIN = open_bug(r"at 1\d.\d+ s, it is \d\d mm off", "see journal/bugs/bug-o
 STALE_FORCE = open_bug(
     r"at 5\d.\d+ s, it is \d\d mm off", "a sum brings closures' forces before any pin has them"
 )
+STALE_PIN = open_bug(r"at 31.\d+ s, it is \d\d mm off", "see journal/nothing-leaves-the-belief.md")
 FOLDED = open_bug(r"at 60.\d+ s, it is \d{5} mm off", "raw path that hangs from two tags in 3D folds the map")
 TRIALS = [
     Trial("sparse", "live", 1),
@@ -20,9 +21,11 @@ TRIALS = [
     Trial("priors", "shared", 1),
     Trial("late", "live", 1),
     Trial("halting", "gaps", 5),
+    Trial("recut", "live", 109),
     pytest.param(Trial("halting", "gaps", 13), marks=FIRST_PIN),
     pytest.param(Trial("recut", "live", 102), marks=STALE_FORCE),
     pytest.param(Trial("sparse", "live", 105), marks=FOLDED),
+    pytest.param(Trial("stragglers", "live", 206), marks=STALE_PIN),
 ]
 
 
