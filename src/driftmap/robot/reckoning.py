@@ -110,8 +110,9 @@ class Reckoner:
             if fix.provenance.conflicts:
                 raise NeedsSolve("a tie, which any measurement may tip")
             earlier = self._measurements(max(fix.seq + 1 - _EARLIER, 0), fix.seq)
-            if any(isinstance(m, Odometry) and m.seq in fix.rejected for m in earlier):
-                raise NeedsSolve("a false step, whose neighbours may yet be rejected too")
+            steps, seen = ([m.seq for m in earlier if isinstance(m, kind)] for kind in (Odometry, Sighting))
+            if not fix.rejected.isdisjoint(steps + seen[-1:]):
+                raise NeedsSolve("the wheels may be spinning")
             self._track = Track(GROUPS[dim], self._admitted.robot, fix, earlier)
         unread = self._measurements(self._followed + 1, seq)
         if sum(isinstance(m, Sighting) and m.seq > self._asked for m in unread) > _MOST_UNASKED:

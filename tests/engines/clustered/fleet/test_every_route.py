@@ -160,6 +160,17 @@ def test_once_late_sightings_show_a_spin_the_steps_since_are_covered_too():
     assert pose.frame == "mine"
 
 
+def test_so_they_are_if_one_of_few_sightings_shows_it_and_is_rejected():
+    log = [
+        m for m in drive(2, 160) if isinstance(m, Odometry) or m.pose < 90 or (m.pose, m.landmark) == (112, 1)
+    ]
+    for step in (m for m in log if isinstance(m, Odometry) and m.to >= 100):
+        step.value[0] += 0.1
+    for table in turns({0: renumbered([PRIOR, *log])}):
+        if (pose := table.pose(0)).id >= 112 and pose.frame == "mine":
+            assert abs(pose.mean[0] - pose.t) < 5 * pose.covariance[0][0] ** 0.5, pose.id
+
+
 def test_the_version_changes_when_only_the_exchange_unsettles_a_robot(monkeypatch):
     table = Table({0: healthy_log(0, 2, 20)}).rest()
     before = table.status(0)

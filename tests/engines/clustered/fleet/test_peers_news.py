@@ -1,11 +1,16 @@
 """A planner keeps asking for the newest pose, while a peer's news shows that the robot's prior is 3 m off."""
 
+import json
+
+import msgspec
 import numpy as np
 import pytest
 
 from driftmap.model.measurements import Closure, Sighting
+from driftmap.robot.queries import PosesQuery
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_every_route import faults_against
 from tests.engines.clustered.fleet.test_whereabouts import prior_at, surveys_at
 
 PRIORS = [prior_at(t, 2) for t in (1, 2, 3)]
@@ -35,7 +40,9 @@ def test_its_error_bars_cover_that_news(case):
     table.give(1, news)
     for _ in range(120):
         pose = table.pose(0)
-        if [0, 0] in table.engine(0).evidence().rejected.tolist():
+        [full] = json.loads(table.query(0, PosesQuery(pose.id)))["poses"]
+        assert faults_against(full, msgspec.to_builtins(pose)) == []
+        if is_refuted := [0, 0] in table.engine(0).evidence().rejected.tolist():
             assert abs(pose.mean[1]) < 6 * np.sqrt(pose.covariance[1][1]), "the truth is missed"
         table.run_for(0.1)
-    assert abs(pose.mean[1]) < 0.2
+    assert is_refuted and abs(pose.mean[1]) < 0.2 and not pose.unsolved_news

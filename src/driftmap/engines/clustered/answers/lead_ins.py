@@ -5,6 +5,7 @@ It is one against one, so those poses' error bars cover both. The map is the sam
 """
 
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -16,15 +17,18 @@ from driftmap.engines.clustered.path import Path
 from driftmap.engines.clustered.path.screening.slips import spin_at
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.factor import MINE
+from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import ints
-from driftmap.model.arrays import Floats, Ints
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import ranges_of
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.hypotheses.conflicts import COVERED
 from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 
 _AT_ONCE, _SPIN_REACH = 300, 40  # Poses.
-_UNSURE_STEPS = 4  # So few before the last sighting may be false, and not rejected yet.
+_CONFIRMING = 4  # So many poses whose sightings agree confirm a pace, and outweigh one whose sightings don't.
+_PACE_STEPS = 5  # Their median is the pace before a leap.
 
 
 class Doubt(NamedTuple):
@@ -74,24 +78,40 @@ def in_spins(robot: int, store: Store, belief: Belief) -> Iterator[Doubt]:
 
 
 def after_spins(store: Store, rejected: Ints) -> Iterator[Doubt]:
-    """And for the newest poses, if their steps are untested, and are like a rejected one just before.
+    """And for the newest poses, after a leap in pace that something has contradicted.
 
-    A slow detector leaves the newest steps untested, and the wheels may still be spinning.
+    If sightings are late or few, the steps since are kept for want of a test, and the wheels may be spinning.
     """
     group, start = store.group, max(store.run_of(store.newest)[0], store.newest - _AT_ONCE)
     chain = store.chain(start, store.newest)
     steps, is_false = chain.steps.values, np.isin(chain.steps.seqs, rejected)
-    last, tested = np.flatnonzero(is_false).max(initial=0), chain.seen_from.max(initial=0)
-    if not len(sound := steps[:last][~is_false[:last]]) or tested >= min(len(steps), last + _UNSURE_STEPS):
-        return
-    errors = group.difference(sound[-1], steps[last + 1 :])
-    unlikeness = np.linalg.norm(group.difference(steps[last], steps[last + 1 :]), axis=1)
-    if count := int(np.cumprod(unlikeness < np.linalg.norm(errors, axis=1)).sum()):
-        gap_m, gap_rad = (float(np.linalg.norm(x)) for x in np.split(errors[:count].sum(axis=0), [group.dim]))
-        lever_m = float(np.linalg.norm(steps[last + 1 :, : group.dim], axis=1).sum())
-        yield Doubt(
-            int(chain.poses[last + 2]), int(chain.poses[-1]) + 1, None, gap_m + gap_rad * lever_m, gap_rad
-        )
+    votes = np.where(np.isin(chain.sightings.seqs, rejected), -1, 1)
+    votes_by_step = np.bincount(chain.seen_from, votes, len(chain.poses))[1:]
+    for leap, end in pairwise([*_leaps(chain, is_false), len(steps)]):
+        false = leap + np.flatnonzero(is_false[leap:end])
+        kept = leap + np.flatnonzero(~is_false[leap:end])
+        # If both steps and sightings were rejected since the leap, no step that was kept can be trusted.
+        if not (is_in_doubt := len(false) and (votes[chain.seen_from > leap] < 0).any()):
+            kept = kept[kept > false.max(initial=0)]
+            since = votes_by_step[kept.min(initial=end) :]
+            agreed, refuted = (since > 0).sum(), (since < 0).sum()
+            is_in_doubt = (len(false) or refuted) and agreed < _CONFIRMING * (1 + refuted)
+        if is_in_doubt and len(kept) and len(before := steps[:leap][~is_false[:leap]][-_PACE_STEPS:]):
+            first = int(kept[0])
+            error = (group.log(steps[kept]) - np.median(group.log(before), axis=0)).sum(axis=0)
+            gap_m, gap_rad = (float(np.linalg.norm(gap)) for gap in np.split(error, [group.dim]))
+            lever_m = float(np.linalg.norm(steps[first:, : group.dim], axis=1).sum())
+            ids = int(chain.poses[first + 1]), int(chain.poses[-1]) + 1
+            yield Doubt(*ids, None, gap_m + gap_rad * lever_m, gap_rad)
+
+
+def _leaps(chain: Chain, is_false: Bools) -> list[int]:
+    """The steps that are far unlike the one before. A gentle spin begins with its first rejected step."""
+    steps, roots = chain.steps.values, chain.steps.roots
+    squares = (times(roots[1:], chain.group.difference(steps[:-1], steps[1:])) ** 2).sum(axis=1) / 2
+    leaps = (np.flatnonzero(squares > gate(chain.group.dof)) + 1).tolist()
+    gentle = np.flatnonzero(is_false[: min(leaps, default=len(steps))])[:1].tolist()
+    return [*gentle, *leaps]
 
 
 def beside_steps(path: Path, belief: Belief) -> Iterator[LeadIn]:
