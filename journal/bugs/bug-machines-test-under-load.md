@@ -12,6 +12,6 @@
 **Cause** of the exit code 3. The test gave the fleet `--settle 5`, and demanded exit code 0. The engines were 3 to 5 s behind at the stop, so the audit rightly called promise 4 unchecked, since only 5 s of its 30 were allowed.
 The test asked for a speed that nothing promises.
 
-**Fix.** It allows the whole 30 s, and keeps every assertion. That costs 25 s of waiting.
+**Fix.** It allows the whole 30 s, and keeps every assertion. That costs 25 s of waiting. A new test holds the 5 s for the same input in virtual time.
 
 **Left.** The other two failures need far more load than a suite makes, and their limits are unchanged. In one of the four failing runs a machine also outlasted `--patience 15`.

@@ -7,7 +7,12 @@ import re
 import pytest
 
 from driftmap import InputError, RunningFleet
+from driftmap.audit import promises
+from driftmap.audit.auditor import Auditor
 from driftmap.audit.report import exit_code
+from driftmap.formats import open_source
+from driftmap.virtual import VirtualFleet
+from driftmap.virtual.questions import ask_all
 from tests.fleet.support import (
     KEY,
     audit_as_if_large,
@@ -19,6 +24,7 @@ from tests.fleet.support import (
     read_json,
     start,
     verdicts,
+    write_recording,
 )
 
 
@@ -88,6 +94,14 @@ def test_a_finished_run_is_audited_again_with_each_machine_reading_its_own_answe
     assert any("machine 2" in note for note in short["notes"]) and short["accuracy"]["compared"] == 4
     assert True not in verdicts(tmp_path / "0").values() and not short["checked"]
     assert short["batches"][0]["measurements"] == 6 * 21
+
+
+def test_that_input_is_right_within_five_seconds_where_computing_takes_no_time(tmp_path):
+    source = open_source(str(write_recording(tmp_path, range(6), seconds=3.0)))
+    (fleet := VirtualFleet(source)).run_until(source.duration_s + 5.0)
+    verdict = promises.converged(Auditor(source.measurements), ask_all(fleet), fleet.acknowledged, None)
+    assert fleet.acknowledged == dict.fromkeys(range(6), 20)
+    assert verdict.held, verdict.detail
 
 
 def test_no_machine_compares_answers_across_a_replay_while_another_has_not_settled(machines, tmp_path):

@@ -1,6 +1,7 @@
 """A small fleet is checked once for real. Then its record is spoiled, one lie at a time."""
 
 import json
+import re
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from driftmap import Fleet
 from driftmap.cli.display import Display
 from driftmap.history.launch import judge_folder
+from driftmap.history.record import read_record
 from driftmap.history.schedule import KINDS, schedule_for
 from tests.fleet.support import driftmap, read_json
 
@@ -25,7 +27,17 @@ def checked(tmp_path_factory):
     )
     broken = {check["name"] for check in read_json(folder / "check.json")["checks"] if check["violated"]}
     assert (code, broken) in [(0, set()), (1, {GROWTH})], output
+    assert all(each_follows_a_lost_disk(folder)), output
     return folder
+
+
+def each_follows_a_lost_disk(folder):
+    """For each shrinking: whether the owner of what went had been wiped or restored before."""
+    faults = read_record(folder).faults
+    [check] = (each for each in read_json(folder / "check.json")["checks"] if each["name"] == GROWTH)
+    for violation in check["violations"]:
+        at_s, owner = re.search(r"at ([\d.]+) s, no longer has .* of robot (\d+)", violation).groups()
+        yield any(x.do in ("wipe", "restore") and x.asked_s < float(at_s) for x in faults[int(owner)])
 
 
 class Copy:

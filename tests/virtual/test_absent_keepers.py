@@ -29,7 +29,8 @@ def test_every_pose_ends_at_the_batch_solution(played):
 
 def test_the_robot_says_what_it_lacks_and_is_right_once_the_peer_is_in_reach(played):
     fleet, auditor = played[0].fleet, played[0].auditor
-    assert fleet.status(4).state == "stalled" and fleet.status(4).engine["closures_without_force"]
+    assert fleet.status(4).state == "stalled"
+    assert 1 <= fleet.status(4).engine["closures_without_force"] <= 4
     fleet.set_link(LinkEvent(fleet.now_s, 0, 1, up=True))
     fleet.run_for(30.0)
     assert fleet.status(4).settled and auditor.examine(fleet.snapshot(4)).near
