@@ -36,17 +36,19 @@ def test_a_sharp_cameras_lag_is_covered(trigger):
 
 
 @pytest.mark.long
-@open_bug_with_control(MISSED, "in 3D, closures that are accepted don't show the lag")
+@open_bug_with_control(MISSED, "accepted closures don't show the lag of a log that is played fast")
 def test_closures_show_a_late_camera_on_a_winding_ramp(trigger):
-    mine = Mine(0, 400, dim=3)
+    mine = Mine(1, 400, dim=3)
     ring = mine.tunnel = Ring(400)
     mine.tags = np.array([ring.at(8 * n, 2.2 * (-1) ** n, mine.rng.uniform(-1, 2))[:3] for n in range(50)])
-    mine.drive(0, [cruise(60, 3)])
-    mine.drive(1, [cruise(50, 3)], Camera(lag_poses=int(trigger)), start_s=1, prior=False)
+    mine.drive(0, [cruise(59.96, 3)])
+    mine.drive(1, [cruise(49.96, 3)], Camera(lag_poses=int(trigger)), start_s=1, prior=False)
     for pose in range(20, 980, 8):
         mine.closure(1, pose, 0, pose + 5)
     for tag in range(0, 13, 3):
         mine.survey(tag)
+    for each in mine.measurements[0] + mine.measurements[1]:
+        each["t"] /= 10  # The log is played fast. At its own pace, the lag is found.
     played(mine, robot=1).require_covered()
 
 

@@ -1,0 +1,68 @@
+"""Ordinary faults make each solve so long that real robots miss their 30 s.
+
+Virtual time gives computation away, so these count the engine's work.
+"""
+
+from itertools import count
+
+import numpy as np
+import pytest
+
+from driftmap.engines.clustered.path.planner import Planner
+from driftmap.gaussian.linearisation import Lineariser
+from tests.open_bugs import open_bug_with_control
+from tests.verdicts.mines import (
+    Camera,
+    Mine,
+    Wheels,
+    cruise,
+    go,
+    stop,
+    turn_round,
+)
+from tests.verdicts.told import (
+    played,
+)
+
+TENFOLD = "it works ten times as much as without the fault"
+
+pytestmark = pytest.mark.long
+
+
+def require_little_work(mine, monkeypatch, owner, method, usual):
+    """Without the fault, that method is called about `usual` times."""
+    work, calls = getattr(owner, method), count()
+
+    def counted(*arguments, **options):
+        if next(calls) > 10 * usual:
+            pytest.fail(TENFOLD)
+        return work(*arguments, **options)
+
+    monkeypatch.setattr(owner, method, counted)
+    played(mine)
+
+
+@open_bug_with_control(TENFOLD, "path is cut into many pieces, which every solve drafts again")
+def test_a_slippery_floor_keeps_solves_short(monkeypatch, trigger):
+    """Every 2.5 s one vehicle's wheels spin by half a metre, and the other's stand for half a second."""
+    mine = Mine(0, 740, bend=0.01).hang_tags(8)
+    spin_m = 0.08 * np.sin(np.pi * (np.arange(14) + 0.5) / 14) ** 2
+    for robot, fault_m in enumerate([spin_m.tolist(), [-0.1] * 10]):
+        mine.drive(robot, [cruise(170, 2)], start_m=400 * robot)
+        steps = [each for each in mine.measurements[robot] if each["kind"] == "odometry"]
+        for first in range(100, len(steps) - 40, 50) if trigger else ():
+            for step, more_m in zip(steps[first:], fault_m, strict=False):
+                step["value"][0] += more_m
+    require_little_work(mine, monkeypatch, Planner, "_issue_from", usual=140)
+
+
+@open_bug_with_control(TENFOLD, "its path stays raw and in conflict")
+def test_a_biased_gyro_in_space_keeps_solves_short(monkeypatch, trigger):
+    mine = Mine(1, 120, dim=3).hang_tags()
+    camera = Camera(0.04, gives_positions=True, every=10, chance=0.8)
+    legs = [go(60, 3), stop(5), go(60, 3), turn_round()] * 4
+    for robot, bias_deg_s in enumerate([0.3 if trigger else 0, 0]):
+        mine.drive(
+            robot, legs, camera, Wheels(0.0006, 0.0001, bias_deg_s=bias_deg_s), hz=5, start_m=120 * robot
+        )
+    require_little_work(mine, monkeypatch, Lineariser, "at", usual=260)
