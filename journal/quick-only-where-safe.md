@@ -35,5 +35,17 @@ while a new solve gave 0.33 m and then a local frame.
 
 ## The cost
 
+`python -m benchmarks.pose_waits` gave these. Each is one run on three cores of a busy machine, so the tails are rough.
+
+| | `underfold` | `deep` |
+| --- | --- | --- |
+| 3 real robots for 22 s, before: median and p99, ms | 1.7, 7.6 | 1.8, 6.2 |
+| after | 1.4, 57 | 1.4, 178 |
+| calls that took over 50 ms, before and after | 0, 1.1% | 0, 1.4% |
+| 4 virtual robots for 40 s: calls that wait | 2.1% | 2.4% |
+| sigma over a full solve's: median and p99 | 1.21, 1.76 | 1.06, 2.16 |
+| with 0.3% of tags misread, when 2.4% wait | 1.22, 1.76 | not run |
+
+So the aim of 1% is missed. Nearly all of those waits are for sums and peers' records.
 All evidence from a peer makes the next call wait. Among hundreds of working robots there is always some, so nearly every call will wait for a solve and as long a rest:
 about 0.6 s at 7,500 tags, by the 0.3 s that such a solve takes. That was not measured.

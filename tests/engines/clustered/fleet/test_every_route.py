@@ -171,6 +171,18 @@ def test_so_they_are_if_one_of_few_sightings_shows_it_and_is_rejected():
             assert abs(pose.mean[0] - pose.t) < 5 * pose.covariance[0][0] ** 0.5, pose.id
 
 
+@open_bug("the truth is missed", "journal/bugs/bug-untested-steps-of-a-spin.md")
+def test_and_whichever_few_sightings_there_are():
+    rng = np.random.default_rng(4)
+    log = [m for m in drive(2, 280, spacing_m=6) if isinstance(m, Odometry) or rng.random() < 0.03]
+    for step in (m for m in log if isinstance(m, Odometry) and m.to >= 200):
+        step.value[0] += 0.1
+    post(table := Table({0: []}), 0, [m for m in renumbered([PRIOR, *log]) if m.t <= 12.5])
+    pose = table.pose(0)
+    assert len(table.engine(0).evidence().rejected)
+    assert abs(pose.mean[0] - pose.t) < 6 * pose.covariance[0][0] ** 0.5, "the truth is missed"
+
+
 def test_the_version_changes_when_only_the_exchange_unsettles_a_robot(monkeypatch):
     table = Table({0: healthy_log(0, 2, 20)}).rest()
     before = table.status(0)

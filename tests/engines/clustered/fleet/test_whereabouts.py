@@ -348,3 +348,18 @@ def test_a_reckoned_pose_has_a_sound_covariance_whatever_sigmas_are_stated(dim):
                 assert np.isfinite(np.linalg.cholesky(found.estimate.covariances)).all()
                 given += 1
     assert given > 50
+
+
+HOURS = [pytest.mark.long, pytest.mark.timeout(4 * 3600)]  # Nearly every call waits for a slow solve.
+
+
+@pytest.mark.parametrize(("dim", "draws"), [(2, 2), *(pytest.param(dim, 100, marks=HOURS) for dim in (2, 3))])
+def test_the_newest_pose_is_given_whatever_sigmas_are_stated(dim, draws):
+    rng = np.random.default_rng(dim)
+    log = [prior_at(0, dim), *drive(dim, 8, reach_m=20), *surveys_at(1, dim), prior_at(0.35, dim)]
+    for _ in range(draws):
+        scales = {type(m): rng.choice([1e-4, 1, 1, 1e9], len(m.sigma)) for m in log}
+        robot = Table({0: []}).robot(0)
+        for m in renumbered(log):
+            robot.post(encode([replace(m, sigma=(m.sigma * scales[type(m)]).tolist())]), 0.0)
+            assert np.isfinite(robot.pose(0.0, 0.0).covariance).all()
