@@ -11,8 +11,11 @@ It checks that robots answer with finite numbers, and not that the answers are r
 | the first 80 | 3, by [a lost gate](bugs/bug-gate-lost-in-rounding.md) | 1 |
 | 500 more | 2, by [singular matrices](bugs/bug-regular-on-paper.md) | 10 |
 | after those fixes: 700 short ones with up to 30 extreme measurements each, and a small allowance | 0 | 0 |
+| 1,500 fresh ones, with an allowance of 10,000 to 30,000 steps | 0 | 21 |
+| 1,000 fresh ones, with the allowance that was kept | 0 | 33 |
 
-A log takes about 3 s of CPU. One that passes 10 s is abandoned, so a later crash in it would go unseen. Times were taken on a busy machine.
+A log takes about 3 s of CPU. One that passes 10 s is abandoned, so a later crash in it would go unseen. Three were run to their end, and their longest steps took 21 s.
+Times were taken on a busy machine, which had no room for the 5,000 logs that were planned.
 
 I expected many different crashes, from NaNs above all. There were two kinds, and no NaN. Slowness was far commoner: see [giving up](giving-up.md).
 
