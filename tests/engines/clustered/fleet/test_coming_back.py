@@ -78,6 +78,17 @@ def test_a_newcomer_gives_no_map_until_it_has_its_neighbours(kbps):
     pytest.fail("it never gave the map")
 
 
+def test_but_it_has_lost_no_disk_so_it_never_refuses_and_its_callers_wait_8_s_at_most(monkeypatch):
+    table = Table({robot: located(200, robot, at_once=False) for robot in range(2)})
+    front = table.robot(0).front
+    monkeypatch.setattr(front.exchange, "homecoming", lambda: "joining")  # As while neighbours keep ahead.
+    answers = []
+    for _ in range(81):
+        table.run_for(0.1)
+        answers.append(front.may_answer(table.now_s, of_whole_map=True))
+    assert answers[-1] and not answers[0]
+
+
 def test_once_it_has_given_the_map_it_never_refuses_it():
     table, front = wiped_behind_a_thin_link()
     table.run_for(1.5)
