@@ -33,6 +33,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Shorter accounts](short-accounts.md)
 - [A robot's own history stays on its disk](history-on-disk.md)
 - [The newest pose, every peer's last pose, and a route's clearance](where-is-everyone.md)
+- [Raw records are no longer summed](no-retirement.md)
+- [After every datagram, a robot still uses all that it used before](nothing-leaves-the-belief.md)
 
 ## Closures
 
@@ -62,6 +64,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Opening a folder of 0.2.0](upgrade.md)
 - [The log names its writers, and time tells two drives apart](writers-and-breaks.md)
 - [Answering on a disk that is empty, damaged or slow](troubled-disks.md)
+- [A closure belongs to a drive by the evidence](closures-by-evidence.md)
+- [Who keeps an id](who-keeps-an-id.md)
 
 ## False measurements
 
@@ -96,6 +100,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [The fixed cost of a belief](belief-cost.md)
 - [A belief in fewer passes](fronts.md)
 - [A snapshot from nothing](snapshot-cost.md)
+- [Odd logs: looking for input that stops a robot](odd-logs.md)
+- [Giving up, and saying so](giving-up.md)
 
 ## The radio
 
@@ -126,6 +132,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [What grows with the shift](long-shift.md)
 - [What the fixes of release 0.5 cost at size](cost-of-the-fixes.md)
 - [Against iSAM2](isam2.md)
+- [Containing a failure of the engine](containing-failures.md)
+- [`/v1/pose` is quick only where that is known to be safe](quick-only-where-safe.md)
+- [What the fixes of release 0.6 cost at size](cost-of-release-0-6.md)
 
 ## Inputs, exports and the page
 
@@ -143,6 +152,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [The scenario `deep`](deep-scenario.md)
 - [Fixed radios are robots with no log](fixed-radios.md)
 - [Vehicles that come and go](joining.md)
+- [Reading a bag strictly](strict-bags.md)
+- [The free space of a drawn mine](free-space.md)
+- [The grid belongs to the fleet](fleets-grid.md)
 
 ## Checking, and the code itself
 
@@ -164,6 +176,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Trying to break retirement](breaking-retirement.md)
 - [Trying to break tilts, calibration, `supersedes` and the newest poses](breaking-tilts-and-poses.md)
 - [Trying to break joined sums, rejections by the map, and the wider calibration](breaking-joined-sums.md)
+- [Narrower excuses for the judges](narrower-excuses.md)
+- [A check of the tighter judges](check-of-the-tighter-judges.md)
 
 ## Designs that have been replaced
 

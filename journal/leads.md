@@ -21,3 +21,21 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 | search seed 9103758 has 12 of 14 positions inside their ellipses, and misses by 3 sigma | 0.4.2 fails it too. It may be an unlucky draw in so small a map |
 | an outcast life may share its 16-bit name with a healthy life of the same robot | by reading: once in 65,280 pairs |
 | among hundreds of promoted closures, rounds of drags may swing until their limit | [seen once, after a false start](dragged-closures.md) |
+
+## From the testers and fixers of release 0.6
+
+None of these has been traced, and most were seen once or only read.
+
+- Search seed 9101017: `/v1/robots` puts a peer outside its error bars. Seed 3000 of `used-ids`: a newcomer with no tags is 10 m off just after a meeting.
+- Seed 400 of `new-drives` looks like a false alarm: just after a start, the status says that the robot listens, and not that it ignores its log.
+- A robot that is wiped and then retires never shares the end of its log, though `earlier/` has it. Its pending closures with another that retires stay out.
+- An unasked relay may also withhold the receipts of an unsound sum.
+- Evidence may leave a belief if its holder is killed between an increment and its next step, or if the owner restarted between two conditionals.
+- A record that is only removed, or a state that casts out a drive, may not expire the quick pose. An abrupt spin with no tag in view is not covered.
+- A clone that drives on takes a parked original's id. `left_out` still lists `seq`s that count under a new id.
+- A larger fleet with a wrong tag size may use up the searches' allowance, and stall. One robot in six took 45% of it.
+- A late camera in 3D is missed when its log is played ten times as fast, and found at its own pace.
+- A slippery floor is slow because each solve drafts many pieces of path again, in `Path.drafts`, and not because of the search for outliers.
+- `export` waits 120 s for a robot that is paused on another machine. Two converted data sets may give one id to different tags.
+- A recording that was converted from a drawing in degrees, saved again, is still refused as another grid.
+- The audit skips any leg for which `clearance` raises `InputError`, so a client that refused every leg would go unjudged.

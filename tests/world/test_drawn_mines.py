@@ -101,6 +101,18 @@ def test_a_heading_that_is_drawn_from_its_face_holes_through_and_moves_no_tag(tm
     assert len(kept) >= len(before) - 1, "tags have moved"
 
 
+@open_bug("tags have moved", "journal/bugs/bug-growth-past-a-stub-or-a-fork.md")
+@pytest.mark.parametrize("form", ["stub", "fork"])
+def test_growth_past_a_short_stub_or_a_slight_fork_moves_no_tag(tmp_path, form):
+    def lines(more_m):
+        if form == "fork":
+            return [[[500, 0], [600 + more_m, 0]], [[600, 0], [700, 14]]]
+        return [[[500, 0], [700, 0]], [[550, 0], [550, 6 + more_m]], [[550, 6], [620, 50]]]
+
+    before, after = (tags_of(drawn(tmp_path, lines(more_m))) for more_m in (0, 12))
+    assert len(before.keys() - after.keys()) <= 1, "tags have moved"
+
+
 def test_a_share_of_a_drawn_mine_has_no_tags(tmp_path):
     assert len(tags_of(drawn(tmp_path, [[[500, 0], [2500, 0]]], **{"tags.untagged": 0.75}))) in range(58, 68)
 

@@ -1,0 +1,20 @@
+# What the fixes of release 0.6 cost at size
+
+**The problem.** Retirement is gone, boundaries keep their former versions, every inversion is guarded, and vehicles send one more state record. Each was measured on a few robots, if at all.
+
+## 200 robots
+
+`python -m benchmarks.full_size run underfold --seed 61207 --set robots=200 --set duration_s=90 --settle 30`, on 32 cores that ran nothing else. The commits ran alternately, in the order of the rows.
+All six runs kept all five promises.
+
+| commit | settled, s | floor, s | CPU in the last minute, ms a robot-s | sent, kB a robot-s | peak memory p50, MB | worst, mm | waited for the host's cores, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 85dd155d | 7.6 | 4.2 | 38.1 | 5.95 | 51 | 2.9 | 5.0 |
+| 1d5b51f7 | 9.3 | 4.9 | 45.3 | 6.35 | 54 | 1.1 | 4.6 |
+| 85dd155d | 7.2 | 4.2 | 34.1 | 5.92 | 50 | 2.5 | 1.2 |
+| 1d5b51f7 | 11.0 | 5.1 | 43.8 | 6.46 | 54 | 1.1 | 9.7 |
+| 85dd155d | 7.0 | 4.6 | 34.8 | 5.96 | 51 | 2.5 | 0.8 |
+| 1d5b51f7 | 9.9 | 4.9 | 50.1 | 6.41 | 54 | 1.1 | 7.3 |
+
+By the medians, the fixes cost 2.7 s of settling, 30% more CPU, 8% more bytes and 3 MB. The host was busier in the new commit's last two runs. In the first pair, where it was equally busy, CPU rose by 19%.
+Which fix costs what has not been traced. That matters, since 400 robots on 32 cores have only 80 ms a robot-second.
