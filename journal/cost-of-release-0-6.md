@@ -1,6 +1,6 @@
 # What the fixes of release 0.6 cost at size
 
-**The problem.** Retirement is gone, boundaries keep their former versions, every inversion is guarded, and vehicles send one more state record. Each was measured on a few robots, if at all.
+**The problem.** Retirement is gone, boundaries keep their former versions, every inversion is guarded, and at the commit below vehicles sent one more state record, which was later taken out. Each was measured on a few robots, if at all.
 
 ## 200 robots
 

@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. Earlier cases were beside closures, whose terms have no stiffness.
 
-**Test.** `test_a_small_protection_is_not_understated`, in which seed 9930011 gives 1.7 mm for 3.8. Schedule 5173 has passed since the timing changed, with no fix.
+**Test.** None holds it: 5173 has passed since the timing changed, with no fix. `test_a_small_protection_in_a_nearby_query_is_not_overstated` holds the side that is too high.

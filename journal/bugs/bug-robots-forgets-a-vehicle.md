@@ -6,6 +6,9 @@
 
 **Cause.** The report named tags that they lacked, and it had replaced the one before, which was kept only in memory.
 
-**Fix.** Each step that solves notes the last report of each robot that it could place. For newcomers, an owner whose new report names tags that no sum has yet floods its earlier one beside it. Doing that for every report would double their number, so it is done only on new ground. A newcomer that can place neither still waits for the path.
+**Fix.** Each step that solves notes the last report of each robot that it could place.
+
+**Undone, and so open.** For newcomers, an owner whose new report named tags that no sum had yet flooded its earlier one beside it (7886c22e). With that one more record, three frozen schedules broke promises that they had kept.
+They seem to be [older bugs that its timing brings out](bug-three-that-timing-hides.md), and they are worse than a missing row, so the record waits until they are mended.
 
 **Test.** The last two tests in `tests/engines/clustered/fleet/test_where_the_others_are.py`.

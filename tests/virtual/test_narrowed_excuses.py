@@ -11,9 +11,8 @@ from driftmap.model.measurements import Sighting
 from driftmap.virtual import trial
 from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.search import describe
-from driftmap.virtual.trial import Case, Trial, case_for
+from driftmap.virtual.trial import Case, Trial
 from driftmap.virtual.twists import NewDrive, Twists
-from tests.open_bugs import open_violation
 from tests.virtual.test_closed_excuses import REPLAY, SHORT, changing
 from tests.virtual.test_planted import fault
 from tests.virtual.test_search import require_no_violation
@@ -125,11 +124,6 @@ def test_a_wrong_newest_pose_hides_no_later_violation(monkeypatch):
     (spoilt := Trial(PLAIN, "clustered")).fleet.at(15.0, lambda: 1 / 0)
     outcome = spoilt.run()
     assert [each.check for each in (outcome.violation, *outcome.others)] == ["exception", "newest"]
-
-
-@open_violation("protection", r".* of 0\.001\d+, where the batch has 0\.003", "the level is 2 mm too low")
-def test_a_small_protection_is_not_understated():
-    require_no_violation(case_for(9930011))
 
 
 def test_late_sightings_are_the_same_measurements_and_the_same_are_false():

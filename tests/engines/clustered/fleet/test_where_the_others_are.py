@@ -15,6 +15,7 @@ from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_calibration import seen_late
 from tests.engines.clustered.fleet.test_planners_covers import PRIOR, closure, spun
 from tests.engines.clustered.fleet.test_whereabouts import others, surveys_at
+from tests.open_bugs import open_bug
 
 
 def late_camera(log):
@@ -67,6 +68,7 @@ def explorer_behind_a_mapper():
     return table
 
 
+@open_bug("the vehicle is not listed", "journal/bugs/bug-robots-forgets-a-vehicle.md")
 def test_a_newcomer_lists_a_vehicle_whose_last_report_came_without_its_path():
     table = explorer_behind_a_mapper()
     table.loses = lambda letter: letter.channel == terms.CHANNEL
@@ -76,7 +78,7 @@ def test_a_newcomer_lists_a_vehicle_whose_last_report_came_without_its_path():
     table.kill(1)
     table.heal()
     table.run_for(10)
-    assert 1 in others(table, 3)
+    assert 1 in others(table, 3), "the vehicle is not listed"
 
 
 def test_a_vehicle_stays_listed_through_any_number_of_such_reports_and_a_restart(monkeypatch):

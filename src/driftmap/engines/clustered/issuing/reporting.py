@@ -9,7 +9,7 @@ from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.path.lags import lags_of
 from driftmap.engines.clustered.path.locating import located, newest_issued
 from driftmap.engines.clustered.wire.rounding import TICKS_PER_S
-from driftmap.engines.clustered.wire.whereabouts import UP, Whereabouts
+from driftmap.engines.clustered.wire.whereabouts import Whereabouts
 from driftmap.gaussian.calibration import SOUND_CAMERA, Camera
 from driftmap.model.arrays import Floats
 
@@ -33,15 +33,6 @@ class Reporting:
         if is_news := any((x > _MARGIN * self._doubt.get(pose, 0.0)).any() for pose, x in doubt.items()):
             self._doubt = doubt
         return is_news
-
-    def needs_fallback(self, word: Whereabouts | None, before: Whereabouts | None) -> bool:
-        """Whether peers could place the word before, and may never get the tags that this one hangs from."""
-        return bool(word and before and not self._is_mapped(word) and self._is_mapped(before))
-
-    def _is_mapped(self, word: Whereabouts) -> bool:
-        surroundings = self._given[2].surroundings if self._given else None
-        tags = np.array([tag for tag in word.tags if tag != UP], dtype=np.int64)
-        return not len(tags) or bool(surroundings and surroundings.holds(tags).all())
 
     def whereabouts(self) -> Whereabouts | None:
         if not self._given:
