@@ -18,3 +18,9 @@ All six runs kept all five promises.
 
 By the medians, the fixes cost 2.7 s of settling, 30% more CPU, 8% more bytes and 3 MB. The host was busier in the new commit's last two runs. In the first pair, where it was equally busy, CPU rose by 19%.
 Which fix costs what has not been traced. That matters, since 400 robots on 32 cores have only 80 ms a robot-second.
+
+## The main job
+
+`underfold` with seed 70913 ran once, at 99855780, and **broke promise 4**: it was first seen settled after 46.6 s. The other four held. Several tests ran beside it for most of the shift, and an engine was 27 s behind at the stop,
+so the run does not show what idle cores would give. What was sent after the stop needed 24.6 s of the tightest cut, and what differed 0.5 s.
+The last run before it, of seed 84517 at f51cea8, settled in 25.1 s, with a floor of 9.8 s, 64 ms of CPU a robot-second and 86 MB.
