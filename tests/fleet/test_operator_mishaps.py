@@ -157,7 +157,6 @@ def test_a_wiped_robot_gets_its_forces_from_one_that_retires(tmp_path):
         assert status.settled, status.reason
 
 
-@open_bug("robot 0's disk is empty", "bug-refused-wipe-empties-a-disk")
 def test_a_wipe_that_one_machine_refuses_empties_no_disk_on_another(machines, tmp_path):
     for index in range(3):
         machines(index, "--robots", 3, verb="up")

@@ -11,10 +11,11 @@ from aiohttp.typedefs import Handler
 
 from driftmap.fleet.calls import CALL_ERRORS, RELEASE, RELEASE_HEADER, open_session
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.faults import Addition, Fault, Outcome, named, request_fault
-from driftmap.fleet.folder import FLEET_HEADER
+from driftmap.fleet.faults import Action, Addition, Fault, Outcome, named, request_fault, require_down
+from driftmap.fleet.folder import FLEET_HEADER, FleetFile
 from driftmap.fleet.local.joining import Joining
 from driftmap.fleet.local.machine import Machine
+from driftmap.fleet.orders import ForbiddenError, Orders
 from driftmap.fleet.record import MachineRecord
 from driftmap.fleet.roll import OTHER_RELEASE, Standing, TurnedAway
 from driftmap.model.errors import InputError
@@ -30,6 +31,7 @@ class Control:
         self.record: MachineRecord | None = None
         self.dismissed = False
         self._machine, self._joining = machine, joining
+        self._orders = Orders(machine.job.fleet_key)
         # Machines show each other the key wherever they listen, as if on every address.
         host = machine.job.host if machine.roll.alone else ""
         self.app = web.Application(middlewares=[guard(host, machine.job.fleet_key), _explain])
@@ -37,7 +39,9 @@ class Control:
         self.app.add_routes(
             [
                 web.get("/v1/fleet", self._fleet),
+                web.post("/v1/challenge", self._challenge),
                 web.post("/v1/faults", self._fault),
+                web.post("/v1/down", self._down_here),
                 web.post("/v1/vehicles", self._add),
                 web.post("/v1/replay", self._replay_here),
                 web.post("/v1/roll", self._roll),
@@ -63,6 +67,9 @@ class Control:
     async def _fleet(self, request: web.Request) -> web.Response:
         return _json(self._machine.describe())
 
+    async def _challenge(self, request: web.Request) -> web.Response:
+        return _json(Outcome(challenge=self._orders.challenge()))
+
     def _require_running(self, fleet_id: str) -> None:
         if not self._machine.is_named_by(fleet_id):
             raise InputError("that fleet has stopped; another one now has its port")
@@ -70,13 +77,13 @@ class Control:
             raise FleetError("the fleet is still starting")
 
     async def _add(self, request: web.Request) -> web.Response:
-        addition = msgspec.json.decode(await request.read(), type=Addition)
+        addition = msgspec.json.decode(await self._orders.body_of(request), type=Addition)
         self._require_running(addition.fleet_id)
         return _json(Outcome(added=await self._joining.add(addition.robot, addition.near)))
 
-    async def _fault_in(self, request: web.Request) -> Fault:
+    def _fault_in(self, body: bytes) -> Fault:
         machine = self._machine
-        fault = msgspec.json.decode(await request.read(), type=Fault)
+        fault = msgspec.json.decode(body, type=Fault)
         self._require_running(fault.fleet_id)
         for robot in fault.robots:
             if robot not in machine.job.layout.machine_of:
@@ -84,21 +91,44 @@ class Control:
         return fault
 
     async def _fault(self, request: web.Request) -> web.Response:
-        machine, job, fault = self._machine, self._machine.job, await self._fault_in(request)
+        job, fault = self._machine.job, self._fault_in(await self._orders.body_of(request))
         if fault.do == "replay":
             return _json(Outcome(done=await self._replay(fault)))
         by_machine: dict[int, list[int]] = defaultdict(list, {} if fault.robots else {job.index: []})
         for robot in fault.robots:
             by_machine[job.layout.machine_of[robot]].append(robot)
-        done = []
+        if fault.do == "wipe":  # It can't be undone, so no machine begins unless all would.
+            for index, robots in by_machine.items():
+                await self._require_down(index, robots)
+        done: list[str] = []
         for index, robots in by_machine.items():
-            if index == job.index:
-                done.append(await machine.inject(fault.do, robots))
-                machine.progress.say(done[-1])
-            else:
-                there = msgspec.structs.replace(machine.describe(), control_url=job.layout.control_url(index))
-                done.append(await asyncio.to_thread(request_fault, there, fault.do, robots, job.fleet_key))
+            try:
+                done.append(await self._inject(index, fault.do, robots))
+            except (InputError, FleetError) as error:
+                raise type(error)("; ".join([*done, str(error)])) from None
         return _json(Outcome(done="; ".join(done)))
+
+    async def _inject(self, index: int, do: Action, robots: list[int]) -> str:
+        machine, job = self._machine, self._machine.job
+        if index != job.index:
+            return await asyncio.to_thread(request_fault, self._machine_at(index), do, robots, job.fleet_key)
+        machine.progress.say(done := await machine.inject(do, robots))
+        return done
+
+    async def _require_down(self, index: int, robots: list[int]) -> None:
+        job = self._machine.job
+        if index == job.index:
+            await self._machine.crew.require_down(robots)
+        else:
+            await asyncio.to_thread(require_down, self._machine_at(index), robots, job.fleet_key)
+
+    async def _down_here(self, request: web.Request) -> web.Response:
+        await self._machine.crew.require_down(self._fault_in(await self._orders.body_of(request)).robots)
+        return _json(Outcome())
+
+    def _machine_at(self, index: int) -> FleetFile:
+        url = self._machine.job.layout.control_url(index)
+        return msgspec.structs.replace(self._machine.describe(), control_url=url)
 
     async def _replay(self, fault: Fault) -> str:
         """Old datagrams are kept where they were sent from, so every machine in reach takes part."""
@@ -116,7 +146,7 @@ class Control:
         return done
 
     async def _replay_here(self, request: web.Request) -> web.Response:
-        return _json(await self._machine.replay((await self._fault_in(request)).robots))
+        return _json(await self._machine.replay(self._fault_in(await request.read()).robots))
 
     async def _roll(self, request: web.Request) -> web.Response:
         if request.headers.get(RELEASE_HEADER) != RELEASE:
@@ -148,6 +178,8 @@ async def _replayed_at(control_url: str, fault: bytes, session: ClientSession) -
 async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
+    except ForbiddenError as error:
+        return _json(Outcome(error=str(error)), 403)
     except (InputError, msgspec.DecodeError) as error:
         return _json(Outcome(error=str(error)), 422)
     except TurnedAway as error:

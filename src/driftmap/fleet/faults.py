@@ -10,7 +10,7 @@ import msgspec
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import FleetFile, RobotEntry
 from driftmap.model.errors import InputError
-from driftmap.system.tokens import authorization
+from driftmap.system.tokens import PROOF_HEADER, authorization, proof_of
 
 Action = Literal["kill", "restart", "pause", "resume", "wipe", "isolate", "heal", "replay"]
 
@@ -37,6 +37,7 @@ class Outcome(msgspec.Struct, omit_defaults=True):
     done: str = ""
     error: str = ""
     added: RobotEntry | None = None
+    challenge: str = ""
 
 
 def named(robots: Sequence[int]) -> str:
@@ -48,6 +49,11 @@ def request_fault(fleet: FleetFile, do: Action, robots: list[int], fleet_key: st
     return _request(fleet, "/v1/faults", Fault(fleet.fleet_id, do, robots), fleet_key).done
 
 
+def require_down(fleet: FleetFile, robots: list[int], fleet_key: str) -> None:
+    """Raises as a wipe of those robots would, and changes nothing."""
+    _request(fleet, "/v1/down", Fault(fleet.fleet_id, "wipe", robots), fleet_key)
+
+
 def request_vehicle(fleet: FleetFile, robot: int | None, near: list[int], fleet_key: str = "") -> RobotEntry:
     """Returns once the new vehicle answers."""
     entry = _request(fleet, "/v1/vehicles", Addition(fleet.fleet_id, robot, near), fleet_key).added
@@ -55,11 +61,19 @@ def request_vehicle(fleet: FleetFile, robot: int | None, near: list[int], fleet_
     return entry
 
 
-def _request(fleet: FleetFile, path: str, body: Fault | Addition, fleet_key: str) -> Outcome:
-    connection = http.client.HTTPConnection(urlsplit(fleet.control_url).netloc, timeout=120)
+def _request(fleet: FleetFile, path: str, order: Fault | Addition, fleet_key: str) -> Outcome:
+    body = msgspec.json.encode(order)
     headers = {"Content-Type": "application/json", **authorization(fleet_key)}
+    if fleet_key:
+        challenge = _post(fleet, "/v1/challenge", b"", headers).challenge
+        headers[PROOF_HEADER] = proof_of(fleet_key, challenge, path, body)
+    return _post(fleet, path, body, headers)
+
+
+def _post(fleet: FleetFile, path: str, body: bytes, headers: dict[str, str]) -> Outcome:
+    connection = http.client.HTTPConnection(urlsplit(fleet.control_url).netloc, timeout=120)
     try:
-        connection.request("POST", path, msgspec.json.encode(body), headers)
+        connection.request("POST", path, body, headers)
         response = connection.getresponse()
         outcome = msgspec.json.decode(response.read(), type=Outcome)
     except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:

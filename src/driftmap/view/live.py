@@ -4,7 +4,7 @@ import contextlib
 import secrets
 import socket
 from collections.abc import AsyncIterator
-from functools import cached_property
+from functools import cached_property, partial
 
 import aiohttp
 import msgspec
@@ -12,6 +12,7 @@ from aiohttp import web
 
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, Outcome
+from driftmap.fleet.orders import require_own_user
 from driftmap.model.errors import InputError
 from driftmap.model.source import stations_of
 from driftmap.pages.page import HEADERS, asset, page
@@ -52,7 +53,7 @@ class LivePage:
                 web.get(f"{root}fleet", self._fleet),
                 web.get(f"{root}paths/{_EDITION}", self._paths),
                 web.get(f"{root}robots/{_ROBOT}/belief/{_EDITION}", self._belief),
-                web.post(f"{root}robots/{_ROBOT}/faults", self._fault),
+                web.post(f"{root}robots/{_ROBOT}/faults", partial(self._fault, secret)),
             ]
         )
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.2)
@@ -114,9 +115,11 @@ class LivePage:
             self._followers.pop(next(iter(self._followers))).close()
         return _json(await follower.belief(int(request.match_info["edition"])))
 
-    async def _fault(self, request: web.Request) -> web.Response:
+    async def _fault(self, has_shown_secret: bool, request: web.Request) -> web.Response:
         robot = self._robot_in(request)
         try:
+            if not has_shown_secret:
+                require_own_user(request)
             do = msgspec.json.decode(await request.read(), type=_Request).do
             return _json(Outcome(done=await self._subject.inject(do, robot)))
         except (InputError, FleetError, msgspec.DecodeError) as error:

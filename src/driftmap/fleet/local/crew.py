@@ -155,16 +155,19 @@ class Crew:
             async with asyncio.timeout(5):
                 await self._until(lambda: all(m.paused == paused or not m.alive for m in members))
 
-    async def wipe(self, robots: Sequence[int]) -> None:
-        """Empty the disks of robots that are down."""
+    async def require_down(self, robots: Sequence[int]) -> None:
         members = [self.members[robot] for robot in robots]
         with contextlib.suppress(TimeoutError):  # One killed from outside a moment ago may still be dying.
             async with asyncio.timeout(1):
                 await self._until(lambda: not any(member.alive for member in members))
+        if alive := [member.robot for member in members if member.alive]:
+            raise InputError(f"robot {alive[0]} is not down; kill it before wiping its disk")
+
+    async def wipe(self, robots: Sequence[int]) -> None:
+        """Empty the disks of robots that are down."""
         async with self._spawning:
-            if alive := [member.robot for member in members if member.alive]:
-                raise InputError(f"robot {alive[0]} is not down; kill it before wiping its disk")
-            for member in members:
+            await self.require_down(robots)
+            for member in map(self.members.__getitem__, robots):
                 disk = self._folder.disk(member.robot)
                 if disk.exists():
                     shutil.rmtree(disk.resolve())
