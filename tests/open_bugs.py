@@ -30,3 +30,9 @@ def open_bug_with_control(violation, reason):
     shown = pytest.param(True, marks=open_bug(violation, reason), id="trigger")
     control = pytest.param(False, marks=pytest.mark.long, id="control")
     return pytest.mark.parametrize("trigger", [shown, control])
+
+
+# The same for a bug that has been mended.
+with_control = pytest.mark.parametrize(
+    "trigger", [pytest.param(True, id="trigger"), pytest.param(False, marks=pytest.mark.long, id="control")]
+)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import (
     Camera,
     Mine,
@@ -12,7 +12,6 @@ from tests.verdicts.mines import (
     there_and_back,
 )
 from tests.verdicts.told import (
-    EXCLUDED,
     MISSED,
     REJECTED,
     played,
@@ -27,7 +26,7 @@ def test_a_minute_among_tags_has_a_gyros_bias_covered(trigger):
     played(mine).require_covered(4.5)
 
 
-@open_bug_with_control(MISSED, "a robot pools its last 3,200 steps, which is 32 s here")
+@with_control
 def test_a_gyros_bias_shows_at_100_poses_a_second(trigger):
     mine, hz = Mine(0, 200, bend=0.02).hang_tags(8, last_m=120), 100 if trigger else 20
     share = (20 / hz) ** 0.5  # The noise of a second is the same at either rate.
@@ -47,7 +46,7 @@ def test_a_quiet_gyros_bias_costs_no_true_prior(trigger):
     require_bound(told.status, "gyro_yaw_rad", np.radians(bias_deg_s) / 5)
 
 
-@open_bug_with_control(EXCLUDED, "the status scales the bias by the last step's sigma")
+@with_control
 def test_sigmas_that_follow_the_speed_leave_the_gyros_bound_true(trigger):
     mine = Mine(1, 90, bend=0.02).hang_tags()
     noise = (0.0001, 0.0001, (0.03, 0.008)) if trigger else (0.0016, 0.0005)

@@ -5,7 +5,7 @@ import pytest
 from scipy.signal import lfilter
 
 from tests.engines.clustered.fleet.table import Table
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import (
     Camera,
     Mine,
@@ -17,7 +17,6 @@ from tests.verdicts.mines import (
     there_and_back,
 )
 from tests.verdicts.told import (
-    EXCLUDED,
     MISSED,
     REJECTED,
     Told,
@@ -26,7 +25,7 @@ from tests.verdicts.told import (
 )
 
 
-@open_bug_with_control(MISSED, "each fit that one linear correction leaves unquiet is dropped")
+@with_control
 def test_a_sharp_cameras_lag_is_covered(trigger):
     mine = Mine(0, 40).hang_tags()
     camera = Camera(0.005, 0.001, lag_poses=1) if trigger else Camera(0.02, 0.003, lag_poses=1)
@@ -52,7 +51,7 @@ def test_closures_show_a_late_camera_on_a_winding_ramp(trigger):
     played(mine, robot=1).require_covered()
 
 
-@open_bug_with_control(EXCLUDED, "any start of a drive lifts the guard against a lag that isn't there")
+@with_control
 def test_cautious_odometry_gives_a_sound_camera_no_lag(trigger):
     mine, caution = Mine(3, 60).hang_tags(), 3 if trigger else 1
     mine.drive(0, [go(60, 1.5)], Wheels(0.002 * caution, 0.0005 * caution, roughness=1 / caution))

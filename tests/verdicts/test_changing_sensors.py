@@ -6,14 +6,13 @@ import numpy as np
 
 from driftmap.formats import open_source
 from tests.engines.clustered.fleet.table import Table, logs_in
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import (
     Mine,
     Wheels,
     go,
 )
 from tests.verdicts.told import (
-    EXCLUDED,
     MISSED,
     played,
     require_bound,
@@ -31,7 +30,7 @@ def two_shifts(monday, tuesday):
     return mine
 
 
-@open_bug_with_control(EXCLUDED, POOLED)
+@with_control
 def test_a_new_days_gyro_bias_does_not_hide_behind_the_last(trigger):
     bias_deg_s = 0.2 if trigger else 0
     told = played(two_shifts({}, {"bias_deg_s": bias_deg_s}))
@@ -39,7 +38,7 @@ def test_a_new_days_gyro_bias_does_not_hide_behind_the_last(trigger):
     told.require_covered()
 
 
-@open_bug_with_control(EXCLUDED, POOLED)
+@with_control
 def test_new_tyres_get_a_calibration_of_their_own_and_cost_nothing_true(trigger):
     mine = two_shifts({"scale": 0.99 if trigger else 1.01}, {"scale": 1.01})
     for tag in 1, 13, 25, 37:

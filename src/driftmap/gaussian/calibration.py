@@ -17,6 +17,7 @@ from driftmap.model.arrays import Floats, Ints
 WHEELS, YAW, LAG = 0, -2, -1
 TILT, GYRO = {2: slice(0), 3: slice(1, 3)}, {2: slice(1, -1), 3: slice(3, -1)}  # By dimension.
 STRETCH = 0.02  # The sigma of a scale that wheels and camera share, which no path shows by itself.
+SHARE_STEPS = 16  # In a whole `Calibration.share`.
 
 
 def likely_errors(group: Group) -> Floats:
@@ -42,15 +43,34 @@ class Calibration(NamedTuple):
     errors: Floats
     yaw_sigma: float  # How well that error is known, over how well it is with no evidence.
     variance: float = 1.0  # Of the steps, over the stated.
-    is_sure: bool = False  # Otherwise the errors may well be noise, and count only if other robots have some.
+    # How much of the errors the error bars cover, by the weight of the evidence for them. The rest may well
+    # be noise, and counts only as far as other robots have errors.
+    share: float = 0.0
+    since: int = 0  # The id of the first pose that it speaks for. Sensors may have changed at a break.
 
     @property
-    def sure_errors(self) -> Floats:
-        return self.errors * self.is_sure
+    def is_sure(self) -> bool:
+        return self.share == 1
+
+    @property
+    def covered_errors(self) -> Floats:
+        return self.errors * self.share
 
     @property
     def is_sound(self) -> bool:
-        return self.variance == 1 and not self.is_sure
+        return self.variance == 1 and not self.share
+
+    @property
+    def standing(self) -> float:
+        """For a sum: 1 if it is sure, or else minus the share squared.
+
+        The sign tells a slight doubt from the certainty of one robot among many.
+        """
+        return 1.0 if self.is_sure else -(self.share**2)
+
+    def outdates(self, other: "Calibration") -> bool:
+        """Whether this sure one knows of a later change, or is better informed by more than rounding."""
+        return self.since > other.since or other.yaw_sigma > (2 if other.is_sure else 1.2) * self.yaw_sigma
 
 
 class Camera(NamedTuple):

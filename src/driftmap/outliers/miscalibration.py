@@ -33,11 +33,12 @@ from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, owners, runs
 from driftmap.gaussian.solution import Marginals, Solution
-from driftmap.gaussian.table import FLAW_COLUMNS, Row
+from driftmap.gaussian.table import Row
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.calibration_trial import testimony
 from driftmap.outliers.gating.noise import overall_scale
 from driftmap.outliers.own_sums import OwnSums
+from driftmap.outliers.stated_errors import Admitted, admitted
 from driftmap.outliers.tilt_offsets import Lean, Leaning, unheeded
 
 _KINDS = 3  # A stretch, the wheels' scale and the gyro's bias.
@@ -50,7 +51,6 @@ _SAMPLES = 128  # Their sigmas are good to 6%.
 _WAVES, _PLACE_M = 4, 50.0  # A robot's part of a sum is much the same over that distance.
 _UNSURE = 1.1**2  # On Σ, where errors are common. It is for the owners' own errors in estimating them.
 _MEASURED = 0.5  # A sigma of so much of a likely error is mostly from measurements.
-_COMMON = 0.1  # Where that share of the path is surely biased, the errors that the rest shows count too.
 
 
 @dataclass(frozen=True, eq=False)
@@ -116,9 +116,9 @@ class Miscalibration:
         self._upper = csr_array((entries, columns, starts), shape=(size, size))
         self._diagonal = tables.diagonal(lineariser.information)
         self._jacobian = lineariser.sparse(solution.jacobian, np.arange(size))
-        flaws, errors, is_common = _admitted(problem, held := self._diagonal[problem.first_row :])
-        self._margin = _UNSURE if is_common else 1.0
-        stated = _stated(problem, solution.point.d, errors, is_common)
+        owned, held = admitted(problem), self._diagonal[problem.first_row :]
+        flaws, self._margin = owned.flaws, _UNSURE if owned.is_common else 1.0
+        stated = _stated(problem, solution.point.d, owned)
         row_bias, row_excess, _ = (np.bincount(lineariser.row_of + 1, x, len(held) + 1)[1:] for x in flaws.T)
         self._excess = np.append(
             np.zeros(problem.first_row), row_excess.clip(0) / np.where(held > 0, held, np.inf)
@@ -154,7 +154,7 @@ class Miscalibration:
         for pair in (at, at), (0 * at, at), (at, 0 * at):
             information[pair] += weights
         scores[at] -= strains
-        self._seen = _Seen(information / noise, scores / noise, kinds, bool(bias.any()))
+        self._seen = _Seen(information / noise, scores / noise, kinds, owned.is_sure or bool(stretched))
         self._stated, self._offsets, self._row_bias = stated, offsets, flaws[:, 0]
         self._slopes, self._noise, self._authors = moves, noise, sums.authors
         self._summed_at = dict(zip(suspects.tolist(), at.tolist(), strict=True))
@@ -166,7 +166,7 @@ class Miscalibration:
         self._means, self._robots = means, robots
         self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
         self.is_unvouched = bool(
-            (np.abs(means) > _leeway(problem, robots)).any()
+            (np.abs(means) > _leeway(owned.eras, robots)).any()
         )  # Beyond owners' own doubt.
         # By slot: how far that has moved the solution, and then a root of the covariance of that.
         self.moves = np.column_stack([moves @ np.append(means, 1), moves[:, :-1] @ root])
@@ -316,9 +316,9 @@ def _unknowns(
     return offsets, np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS), chosen
 
 
-def _leeway(problem: Problem, robots: Ints) -> Floats:
+def _leeway(eras: dict[int, list[Calibration]], robots: Ints) -> Floats:
     """By unknown: how far an owner that has measured its gyro's bias may be off in that."""
-    sigmas = {robot: x.yaw_sigma for robot, x in _calibrations(problem).items() if x.yaw_sigma < _MEASURED}
+    sigmas = {robot: x.yaw_sigma for robot, (x, *_) in eras.items() if x.yaw_sigma < _MEASURED}
     return np.kron([0.0, *(sigmas.get(robot, 0.0) for robot in robots.tolist())], [0.0, 0.0, _PRICE**0.5])
 
 
@@ -368,39 +368,10 @@ def _likeliest(
 
 def common_correction(problem: Problem) -> Correction | None:
     """That of the errors which owners state, if they are common. It takes no solve."""
-    flaws, errors, is_common = _admitted(problem, tables.diagonal(problem.tables.upper))
-    if not is_common:
+    if not (owned := admitted(problem)).is_common:
         return None
-    stated = _stated(problem, np.zeros(problem.first_row), errors, is_common)
-    return Correction(stated.known, stated.bias, np.zeros(len(problem.claims)), flaws[:, 0])
-
-
-def _admitted(problem: Problem, held: Floats) -> tuple[Floats, dict[int, Floats], bool]:
-    """The flaws and the robots' errors that count, and whether they are common. `held` is by row."""
-    flaws, best = _flaws(problem), _calibrations(problem)
-    is_common = flaws[:, 2].sum() > _COMMON * held.sum()
-    is_common |= sum(each.is_sure for each in best.values()) > _COMMON * len(best)
-    flaws[:, 0] *= is_common | (flaws[:, 2] > 0)
-    return flaws, {robot: x.errors for robot, x in best.items() if is_common or x.is_sure}, is_common
-
-
-def _flaws(problem: Problem) -> Floats:
-    """By row of the tables."""
-    flaws = np.zeros((problem.row_start[-1], FLAW_COLUMNS))
-    for at in np.flatnonzero(problem.is_table).tolist():
-        if (table := problem.claims[at].table) and table.flaws is not None:
-            flaws[problem.row_start[at] : problem.row_start[at + 1]] = table.flaws
-    return flaws
-
-
-def _calibrations(problem: Problem) -> dict[int, Calibration]:
-    """By robot, the best informed of those on its raw path. It knew less when it issued its first pieces."""
-    best: dict[int, Calibration] = {}
-    for claim in problem.claims:
-        if (own := claim.calibration) and claim.factor and len(own.errors):
-            robot = claim.factor.anchor[0]
-            best[robot] = min(own, best.get(robot, own), key=lambda each: each.yaw_sigma)
-    return dict(sorted(best.items()))
+    stated = _stated(problem, np.zeros(problem.first_row), owned)
+    return Correction(stated.known, stated.bias, np.zeros(len(problem.claims)), owned.flaws[:, 0])
 
 
 def _noisy(problem: Problem) -> dict[int, float]:
@@ -417,7 +388,7 @@ def _noisy(problem: Problem) -> dict[int, float]:
     return found
 
 
-def _stated(problem: Problem, d: Floats, errors: dict[int, Floats], is_common: bool) -> _Stated:
+def _stated(problem: Problem, d: Floats, owned: Admitted) -> _Stated:
     """Lengths are as believed. Stated ones share their noise with the residuals, which looks like a scale."""
     group, dim, starts = problem.group, problem.group.dim, problem.numbers.coordinate_start
     likely, claim_of = likely_errors(group), owners(starts)
@@ -449,14 +420,12 @@ def _stated(problem: Problem, d: Floats, errors: dict[int, Floats], is_common: b
     bias = np.zeros(len(robot))
     given: dict[int, Floats] = {}
     for n, claim in enumerate(problem.claims):
-        if (claim.calibration or is_common) and (factor := claim.factor):
+        if (claim.calibration or owned.is_common) and (factor := claim.factor):
             if claim.calibration and factor.offsets is not None:
                 given[n] = factor.offsets
             if factor.bias is not None:
                 bias[starts[n] : starts[n + 1]] = factor.bias
     offsets[runs(starts, ints(given))] = np.concatenate([offsets[:0], *given.values()])
-    robots, sizes = ints(errors), np.array([*errors.values(), 0 * likely])
-    which = np.where(np.isin(robot, robots), robots.searchsorted(robot), -1)
-    known = np.einsum("nk,nk->n", offsets, sizes[which])
+    known = np.einsum("nk,nk->n", offsets, owned.errors[claim_of])
     kinds = np.column_stack([stretch * STRETCH, (offsets * likely)[:, [WHEELS, YAW]]])
     return _Stated(robot, kinds, known, bias)

@@ -65,7 +65,6 @@ def test_a_spin_is_covered_at_one_look_a_second():
     assert (abs(poses.means[:, 0] - 0.05 * poses.ids) / poses.covariances[:, 0, 0] ** 0.5).max() < 6
 
 
-@open_bug("one-lag-taken-for-many")
 def test_a_joint_answer_takes_a_cameras_lag_for_one_error():
     surveys = [
         Survey(seq=0, t=0.0, landmark=tag, value=tag_at(2, tag).tolist(), sigma=[0.005] * 2)

@@ -43,8 +43,7 @@ def report_of(pool: Pool, store: Store, camera: Camera) -> dict[str, SensorError
     """Empty until the robot's newest run has a step."""
     if not store.blocks or store.run_of(store.newest)[0] == store.newest:
         return {}
-    root = store.chain(store.newest - 1, store.newest).steps.roots[0]
-    return pool.report(1 / np.abs(root.diagonal()[store.group.dim :]), camera.lag)
+    return pool.report(camera.lag)
 
 
 def stretches_in(choice: Choice, cameras: Mapping[int, Camera]) -> list[Stretch]:

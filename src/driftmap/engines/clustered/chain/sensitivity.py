@@ -20,6 +20,8 @@ from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Floats, Ints
 
 _NUDGE = 0.02
+_PACE_STEPS = 10  # On each side of a pose. Their mean is its pace.
+_NOISE_SIGMAS, _MEDIAN_SIGMAS = 5.0, 0.675  # The most and the typical size of noise.
 
 
 class Giving(NamedTuple):
@@ -43,11 +45,29 @@ class Sensitivity:
     """Every array's last axis is by error."""
 
     fit: Fit
+    variance: float = 1.0  # Of its steps, over that which they state. A gyro's bias is in stated sigmas.
 
     @cached_property
     def moves(self) -> Floats:
-        """As fitted. Measured ones share their noise with the residuals, which would look like a scale."""
-        return self.fit.chain.group.difference(self.fit.poses[:-1], self.fit.poses[1:])
+        """The pace at each step's end, or the fitted step where that differs by more than noise.
+
+        Steps share their noise with the residuals, which would look like a scale or a lag. Fitted ones do so
+        too, unless all noise is just as stated.
+        """
+        fitted = self.fit.chain.group.difference(self.fit.poses[:-1], self.fit.poses[1:])
+        if not len(fitted):
+            return fitted
+        way, ends = np.vstack([0 * fitted[0], fitted.cumsum(axis=0)]), 1 + np.arange(len(fitted))
+        first, last = np.maximum(ends - _PACE_STEPS, 0), np.minimum(ends + _PACE_STEPS, len(fitted))
+        pace = (way[last] - way[first]) / (last - first)[:, None]
+        changes = np.abs(fitted - pace)
+        noise = np.minimum(np.median(changes, axis=0) / _MEDIAN_SIGMAS, self.sigmas)
+        return np.where(changes > _NOISE_SIGMAS * noise, fitted, pace)
+
+    @cached_property
+    def sigmas(self) -> Floats:
+        """By step and axis."""
+        return 1 / np.abs(np.einsum("nii->ni", self.fit.chain.steps.roots))
 
     @cached_property
     def _step_errors(self) -> Floats:
@@ -55,7 +75,7 @@ class Sensitivity:
         turns = np.eye(roots.shape[1] - dim)
         errors = np.zeros((*roots.shape[:2], len(likely_errors(self.fit.chain.group))))
         errors[:, :dim, WHEELS] = self.moves[:, :dim]
-        errors[:, dim:, GYRO[dim]] = turns / np.abs(np.einsum("nii->ni", roots))[:, dim:, None]
+        errors[:, dim:, GYRO[dim]] = turns * self.sigmas[:, dim:, None] / self.variance**0.5
         return errors
 
     @cached_property
@@ -142,7 +162,7 @@ def covering_spreads(window: Window, known: Calibration) -> Floats:
     """With all that the calibration does to each pose."""
     if known.is_sound:
         return window.spreads
-    shifts = Sensitivity(window.settled.fit).shifts(window.given, known.sure_errors)[..., None]
+    shifts = Sensitivity(window.settled.fit).shifts(window.given, known.covered_errors)[..., None]
     return noisy_spreads(window, known.variance) + shifts @ shifts.mT
 
 
@@ -152,7 +172,7 @@ def message_of(elimination: Elimination, calibration: Calibration) -> Gaussian:
     bias = Sensitivity(fit).passed_on(given)[dof:] @ calibration.errors
     if calibration.variance > 1:
         excess = (calibration.variance - 1) * noise_of_steps(fit, given.gains[..., dof:-1])
-    return replace(elimination.message(), bias=bias, excess=excess, is_biased=calibration.is_sure)
+    return replace(elimination.message(), bias=bias, excess=excess, standing=calibration.standing)
 
 
 @kernel

@@ -7,7 +7,8 @@ import zlib
 from collections.abc import Iterator, MutableMapping
 from contextlib import suppress
 from dataclasses import replace
-from itertools import islice, pairwise
+from itertools import groupby, islice, pairwise, takewhile
+from operator import itemgetter
 
 import msgspec
 import numpy as np
@@ -24,6 +25,7 @@ from driftmap.engines.clustered.path.calibration_pool import (
     Pool,
     Shown,
     likeliest,
+    pooled,
 )
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.jitter import VARIANCES, gains_by_priors, jitter_of
@@ -37,15 +39,17 @@ from driftmap.geometry.group import TINY, times
 from driftmap.geometry.vertical import level_axes
 from driftmap.model.arrays import Floats, Ints
 
-_SPAN_BLOCKS, _SPANS = 2, 8  # One fit has 400 steps, and an estimate pools 160 s at 20 poses a second.
+_SPAN_S, _SPANS = 20.0, 8  # One fit takes about so long, and an estimate pools so many.
+_FEWEST_BLOCKS, _MOST_BLOCKS = 2, 10  # Of a span.
 _REACH = 48  # Spans, within which it looks for those that have tags.
 _FEWEST_STEPS, _MOST_LANDMARKS = 16, 48  # Of one fit.
 _CHANGE_SIGMAS = 8.0  # Of a step.
 _GAPS = 8  # At most, of a fit, besides its best.
 _NOTE = b"calibration"
 _FAULT = gate(1, 1e-4)  # The price of a moved tag, as a rival to such noise.
+_Matrix = list[list[float]]
 _Noted = list[
-    tuple[int, tuple[int, int, int], list[tuple[list[list[float]], list[float], list[Gap], int, list[float]]]]
+    tuple[int, tuple[int, int, int], list[tuple[_Matrix, list[float], list[Gap], int, list[float], _Matrix]]]
 ]
 
 
@@ -62,16 +66,36 @@ def pool_at(
 
     `false` are seqs to leave out, besides those that are rejected or in doubt.
     """
-    behind, ahead = blocks_behind(store.block_of(number))
-    firsts = reversed(range(behind, ahead, _SPAN_BLOCKS))
-    spans = filter(None, (_of_span(store, issued, first, screened, false) for first in firsts))
-    return Pool(store.group, [shown for span in islice(spans, _SPANS) for shown in span])
+    runs, count = list[Pool](), 0
+    for start, spans in groupby(_spans_behind(store, store.block_of(number)), itemgetter(0)):
+        found = filter(None, (_of_span(store, issued, span, screened, false) for _, span in spans))
+        tagged = list(islice(found, _SPANS - count))
+        since = store.blocks[start].anchor if start else 0
+        if runs and not tagged:  # Nothing says that its sensors were other than the next run's.
+            runs[-1] = replace(runs[-1], since=since)
+        else:
+            runs.append(Pool(store.group, [shown for span in tagged for shown in span], since))
+        if (count := count + len(tagged)) == _SPANS:
+            break
+    return pooled(runs)
 
 
-def blocks_behind(block: int) -> tuple[int, int]:
+def blocks_behind(store: Store, block: int) -> tuple[int, int]:
     """The first and last block that may have a say in the calibration of that one."""
-    stop = block - block % _SPAN_BLOCKS + _SPAN_BLOCKS
-    return max(stop - _REACH * _SPAN_BLOCKS, 0), stop - 1
+    spans = [span for _, span in _spans_behind(store, block)]
+    return spans[-1].start, spans[0].stop - 1
+
+
+def _spans_behind(store: Store, block: int) -> Iterator[tuple[int, slice]]:
+    """From that block's backwards, as far as an estimate reaches: its run's first block, and its own."""
+    left = _REACH
+    while left and block >= 0:
+        start = store.block_of(store.run_of(store.blocks[block].end)[0])
+        block_s = max(store.seconds_of(start), _SPAN_S / _MOST_BLOCKS)
+        width = max(round(_SPAN_S / block_s), _FEWEST_BLOCKS)
+        firsts = range(start, block + 1, width)[::-1][:left]
+        yield from ((start, slice(first, first + width)) for first in firsts)
+        left, block = left - len(firsts), start - 1
 
 
 def note(store: Store) -> dict[bytes, bytes]:
@@ -88,12 +112,13 @@ def recall(store: Store, notes: MutableMapping[bytes, bytes]) -> None:
         for first, basis, shown in msgspec.msgpack.decode(notes.pop(_NOTE), type=_Noted):
             store.calibrations[first] = (
                 basis,
-                [Shown(np.array(x), np.array(y), gaps, n, np.array(z)) for x, y, gaps, n, z in shown],
+                [Shown(np.array(x), np.array(y), gaps, n, *map(np.array, z)) for x, y, gaps, n, *z in shown],
             )
 
 
-def _of_span(store: Store, issued: Issued, first: int, screened: int | None, false: Ints) -> list[Shown]:
-    blocks = store.blocks[first : first + _SPAN_BLOCKS]
+def _of_span(store: Store, issued: Issued, span: slice, screened: int | None, false: Ints) -> list[Shown]:
+    first, (opening, *rest) = span.start, store.blocks[span]
+    blocks = [opening, *takewhile(lambda block: not block.opens, rest)]
     if all(block.size == block.steps for block in blocks):
         return []
     seqs = [seq for block in blocks for seq in block.seqs[:1] + block.seqs[-1:]]
@@ -121,12 +146,13 @@ def _of_span(store: Store, issued: Issued, first: int, screened: int | None, fal
 
 def _chains(store: Store, blocks: list[Block], last: int, left_out: Ints) -> Iterator[Chain]:
     """Their unbroken stretches up to that pose, with the sightings that a fit can use."""
-    for start, stop in sorted({store.run_of(block.end) for block in blocks if block.start < last}):
-        chain = store.chain(max(start, blocks[0].start), min(stop, last))
-        is_out = among(left_out, chain.sightings.seqs) | spots.is_undirected(chain) | screening.repeats(chain)
-        breaks, chain = np.flatnonzero(among(left_out, chain.steps.seqs)).tolist(), chain.keeping(~is_out)
-        for before, end in pairwise([-1, *breaks, len(chain.steps)]):
-            yield from _parts(chain.part(before + 1, end))
+    if last <= blocks[0].start:
+        return
+    chain = store.chain(blocks[0].start, last)
+    is_out = among(left_out, chain.sightings.seqs) | spots.is_undirected(chain) | screening.repeats(chain)
+    breaks, chain = np.flatnonzero(among(left_out, chain.steps.seqs)).tolist(), chain.keeping(~is_out)
+    for before, end in pairwise([-1, *breaks, len(chain.steps)]):
+        yield from _parts(chain.part(before + 1, end))
 
 
 def _parts(chain: Chain) -> Iterator[Chain]:
@@ -153,26 +179,38 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints) -> Shown | None:
         return None
     if gains.max() > PRICE / 2 and screening.gain_by_a_move(fit) > gains.max() + _FAULT:
         return None
-    if not screening.is_quiet(fit):
+    if not _is_faultless(fit):
         errors, misfit, _ = likeliest(
             chain.group, Sensitivity(fit).giving(fit.eliminated(pinned=True)).moments
         )
         scale = max(misfit / count, 1.0)
         mended = loosened(Sensitivity(fit).corrected(errors), scale * VARIANCES[gains.argmax()], scale)
-        if not screening.is_quiet(replace(fit, chain=mended).settled(pinned=True).fit):
+        if not _is_faultless(replace(fit, chain=mended).settled(pinned=True).fit):
             return None
     if len(tilts := store.tilted(chain, lambda seqs: ~among(left_out, seqs), first=1).tilts) > 1:
-        moments += _by_tilts(store, loose.tilted(tilts), giving.moments, scale)
+        moments += _by_tilts(store, replace(loose, fit=loose.fit.tilted(tilts)), giving.moments, scale)
     # At a steady speed only noise would speak of a lag, and falsely if it is not as stated.
     if np.ptp(times(chain.steps.roots, Sensitivity(fit).moves), axis=0).max() < _CHANGE_SIGMAS:
         moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
     gains += gains_by_priors(chain, store.priors_on(chain))
-    return Shown(moments, gains, _gaps(fit, giving, scale), len(chain.steps) - 1, jitter - np.log(scale))
+    sigmas = Sensitivity(fit).sigmas[:, chain.group.dim :]
+    gaps, step_rad = _gaps(fit, giving, scale), np.mean([sigmas, sigmas**2], axis=1)
+    return Shown(moments, gains, gaps, len(chain.steps) - 1, jitter - np.log(scale), step_rad)
 
 
-def _by_tilts(store: Store, fit: Fit, without: Floats, scale: float) -> Floats:
+def _is_faultless(fit: Fit) -> bool:
+    """Beside a sharp camera, steps show much of their noise. So each is held against the typical one."""
+    if screening.is_quiet(fit):
+        return True
+    group, steps = fit.chain.group, np.square(fit.step_rows[..., -1]).sum(axis=1)
+    most, shown = gate(group.dim, screening.FALSE_ALARM), np.median(steps) / gate(group.dof, 0.5)
+    return bool(screening.most_by_tags(fit) < most / 3 and steps.max() < most * shown)
+
+
+def _by_tilts(store: Store, tilted: Sensitivity, without: Floats, scale: float) -> Floats:
     """What its tilts add to the moments. An offset shows in a turn, or against the prior that opens a run."""
-    chain, giving = fit.chain, Sensitivity(fit).giving(fit.eliminated(pinned=True))
+    fit, chain = tilted.fit, tilted.fit.chain
+    giving = tilted.giving(fit.eliminated(pinned=True))
     if fit.up is None or not np.isfinite(moments := giving.moments).all():
         return 0 * without
     misfit = likeliest(chain.group, moments)[1]
@@ -211,7 +249,7 @@ def _gaps(fit: Fit, giving: Giving, scale: float) -> list[Gap]:
     ]
 
 
-def _weighed(fit: Fit, suspected: float) -> tuple[Fit, Giving, float, Floats]:
+def _weighed(fit: Fit, suspected: float) -> tuple[Sensitivity, Giving, float, Floats]:
     """Tries ever larger variances of the steps, past a suspected one and until the likelihood clearly falls.
 
     Returns the fit at the best, with the variance that all its measurements then share; and each one's gain.
@@ -220,7 +258,7 @@ def _weighed(fit: Fit, suspected: float) -> tuple[Fit, Giving, float, Floats]:
     dof, count = chain.group.dof, max(chain.redundancy, 1)
     for variance in VARIANCES.tolist():
         loose = replace(fit, chain=loosened(chain, variance)) if costs else fit
-        giving = Sensitivity(loose).giving(elimination := loose.eliminated(pinned=True))
+        giving = Sensitivity(loose, variance).giving(elimination := loose.eliminated(pinned=True))
         _, misfit, volume = likeliest(chain.group, moments := giving.moments)
         pivots = np.append(np.einsum("nii->ni", elimination.tops[..., :dof]), elimination.triangle.diagonal())
         if moments[-1, -1] < misfit + (volume := volume - np.log(ANY_ODDS)):
@@ -228,7 +266,7 @@ def _weighed(fit: Fit, suspected: float) -> tuple[Fit, Giving, float, Floats]:
         volume += 2 * np.log(np.abs(pivots[:-1])).sum() + len(chain.steps) * dof * np.log(variance)
         scale = max(misfit / count, 1.0)  # What all measurements share is the belief's `noise_scale`.
         costs.append(misfit / scale + count * np.log(scale) + volume)
-        found.append((loose, giving, scale))
+        found.append((Sensitivity(loose, variance), giving, scale))
         if not (costs[-1] <= min(costs) + 2 or variance < suspected):
             break
     beyond = costs[-1] + (costs[-1] - costs[-2]) * np.arange(1, len(VARIANCES) - len(costs) + 1)

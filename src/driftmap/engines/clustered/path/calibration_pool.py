@@ -1,10 +1,10 @@
 """What some fits of a robot's path show of its sensors, together.
 
-Each error is either nil or about as large as is likely. The robot is sure of its errors if the cases with
-any are likelier than the one with none, which a sound sensor's noise seldom makes them.
+Each error is either nil or about as large as is likely. Error bars cover a share of the errors that grows
+with the chance of there being any. The robot is sure of them once that is a half.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, cached_property
 from itertools import product
 from typing import NamedTuple
@@ -16,6 +16,7 @@ from driftmap.gaussian import regular
 from driftmap.gaussian.calibration import (
     GYRO,
     LAG,
+    SHARE_STEPS,
     TILT,
     WHEELS,
     YAW,
@@ -32,6 +33,7 @@ from driftmap.model.beliefs import SensorError
 ANY_ODDS, _USUAL_ODDS, _ROLL_ODDS, _LAG_ODDS = 0.01, 0.5, 0.01, 1e-4
 _ASKEW_ODDS = 0.005  # Of an inclinometer, whatever the other sensors do.
 PRICE = gate(1, 1e-3)  # In χ²: of any variance but the stated, and of whatever the fits rule out.
+_TAIL = 0.05  # An error with that chance is covered just so far that it lies on the ellipse that leaves it.
 
 Gap = tuple[tuple[int, int], float, float]  # Two tags, how far apart the camera has them, and its variance.
 
@@ -44,28 +46,40 @@ class Shown(NamedTuple):
     gaps: list[Gap]  # The first shows a scale best.
     steps: int
     jitter: Floats
+    step_rad: Floats  # By axis: the mean of its steps' sigmas of rotation, and below that of their squares.
 
 
 @dataclass(frozen=True, eq=False)
 class Pool:
     group: Group
-    shown: list[Shown]
+    shown: list[Shown]  # The newest first.
+    since: int = 0  # As in a `Calibration`.
+    borrowed: int = 0  # So many of the fits are from before a break. They may show an error, but bound none.
 
     @cached_property
     def calibration(self) -> Calibration:
-        likely = spreads_for(self.group, self._moments)
         if not self.shown:
-            return Calibration(0 * likely, 1.0)
+            return Calibration(0 * likely_errors(self.group), 1.0, since=self.since)
+        (has, prior), (odds, means, yaw_sigma) = _cases(self.group), self._weighed
+        errors = means[np.where(has[:, WHEELS] * has[:, YAW], odds, -np.inf).argmax()]
+        return Calibration(errors, yaw_sigma, self._variance, _share(odds, prior), self.since)
+
+    @property
+    def evidence(self) -> float:
+        """The logarithm of how much likelier the fits are if sensors may be off than if they are sound."""
+        noise = np.logaddexp(0, (self._gains[1:].max() - PRICE) / 2)
+        return float(np.logaddexp.reduce(self._weighed[0]) + noise)
+
+    @cached_property
+    def _weighed(self) -> tuple[Floats, Floats, float]:
+        """By case, the logarithm of its odds and its likeliest errors; and the `yaw_sigma`."""
         (has, prior), moments = _cases(self.group), self._moments
-        sigmas = has * likely
-        information = np.eye(len(likely)) + moments[:-1, :-1] * sigmas[:, None] * sigmas[:, :, None]
+        sigmas = has * spreads_for(self.group, moments)
+        information = np.eye(has.shape[1]) + moments[:-1, :-1] * sigmas[:, None] * sigmas[:, :, None]
         scores = -moments[:-1, -1] * sigmas
         means = regular.solve(information, scores[..., None])[..., 0]
         odds = ((means * scores).sum(axis=1) - np.linalg.slogdet(information)[1]) / 2 + prior
-        is_sure = bool(np.logaddexp.reduce(odds[1:]) > odds[0])
-        errors = means[np.where(has[:, WHEELS] * has[:, YAW], odds, -np.inf).argmax()]
-        yaw_sigma = abs(regular.inverse(information[-1])[YAW, YAW]) ** 0.5
-        return Calibration(errors * likely, float(yaw_sigma), self._variance, is_sure)
+        return odds, means * sigmas, float(abs(regular.inverse(information[-1])[YAW, YAW]) ** 0.5)
 
     def bounds(self, errors: Floats) -> Floats:
         """How far from those the true ones may be."""
@@ -81,14 +95,17 @@ class Pool:
         means, sigmas = self._alone
         return bool((means[error] / sigmas[error]) ** 2 > PRICE)
 
-    def report(self, step_rad: Floats, lag: float) -> dict[str, SensorError]:
-        """For the status. It is given a step's sigmas of rotation, and the lag that poses cover."""
-        errors = np.append(self.calibration.sure_errors[:LAG], lag)
-        dim, units = self.group.dim, np.ones(len(errors))
-        units[GYRO[dim]] = step_rad
+    def report(self, lag: float) -> dict[str, SensorError]:
+        """For the status. It is given the lag that poses cover."""
+        errors = np.append(self.calibration.covered_errors[:LAG], lag)
+        dim, units, uneven = self.group.dim, np.ones(len(errors)), np.zeros(len(errors))
+        if self.shown:  # A gyro's bias is that of the mean step, and is in doubt as far as steps differ.
+            steps = [each.steps for each in self.shown]
+            mean, square = np.average([each.step_rad for each in self.shown], axis=0, weights=steps)
+            units[GYRO[dim]], uneven[GYRO[dim]] = mean, np.abs(square - mean**2) ** 0.5
         axes = "roll", "pitch", "yaw"
         names = [f"tilt_{axis}_rad" for axis in axes[: 2 * dim - 4]]
-        names += [f"gyro_{axis}_rad" for axis in axes[-len(step_rad) :]]
+        names += [f"gyro_{axis}_rad" for axis in axes[dim - self.group.dof :]]
         names = ["wheel_scale", *names, "camera_lag_poses", "odometry_noise"]
         noise, most = (
             self.calibration.variance**0.5,
@@ -96,7 +113,8 @@ class Pool:
         )
         covered = np.append(errors * units, noise).tolist()
         bounds = np.append(
-            self.bounds(errors) * units, np.append(VARIANCES, np.inf)[most + 1] ** 0.5 - noise
+            self.bounds(errors) * units + np.abs(errors) * uneven,
+            np.append(VARIANCES, np.inf)[most + 1] ** 0.5 - noise,
         ).tolist()
         return {
             name: SensorError(value + 0.0, bound if bound < np.inf else None)
@@ -114,8 +132,7 @@ class Pool:
 
     @cached_property
     def _moments(self) -> Floats:
-        size = len(likely_errors(self.group)) + 1
-        return sum((each.moments for each in self.shown), np.zeros((size, size)))
+        return _moments_of(self.group, self.shown)
 
     @cached_property
     def _gains(self) -> Floats:
@@ -124,13 +141,46 @@ class Pool:
     @cached_property
     def _alone(self) -> tuple[Floats, Floats]:
         """Each error and its sigma by the fits alone, while the others may be as large as is likely."""
-        likely = spreads_for(self.group, self._moments)
-        left = regular.inverse(
-            np.eye(len(likely)) + self._moments[:-1, :-1] * np.outer(likely, likely)
-        ).diagonal()
+        moments = _moments_of(self.group, self.shown[: len(self.shown) - self.borrowed])
+        likely = spreads_for(self.group, moments)
+        left = regular.inverse(np.eye(len(likely)) + moments[:-1, :-1] * np.outer(likely, likely)).diagonal()
         shown = np.where(is_known := left < 0.5, 1 - left, np.inf)
         sigmas = np.where(is_known, likely * np.abs(left / shown) ** 0.5, np.inf)
-        return likeliest(self.group, self._moments)[0] / shown, sigmas
+        return likeliest(self.group, moments)[0] / shown, sigmas
+
+
+def pooled(runs: list[Pool]) -> Pool:
+    """The first run, with the earlier ones that follow it, back to the likeliest change of the sensors.
+
+    Those count only if together they show an error. Sound sensors before a break vouch for none after it.
+    """
+    own = runs[0]
+
+    def together(some: list[Pool]) -> Pool:
+        return Pool(own.group, [shown for run in some for shown in run.shown], some[-1].since if some else 0)
+
+    if len(runs) == 1:
+        return own
+    splits = [(together(runs[:count]), together(runs[count:])) for count in range(len(runs), 1, -1)]
+    splits = [*(split for split in splits if not split[0].calibration.is_sound), (own, together(runs[1:]))]
+    best, _ = max(splits, key=lambda split: split[0].evidence + split[1].evidence)
+    return replace(best, borrowed=len(best.shown) - len(own.shown))
+
+
+def _moments_of(group: Group, shown: list[Shown]) -> Floats:
+    size = len(likely_errors(group)) + 1
+    return sum((each.moments for each in shown), np.zeros((size, size)))
+
+
+def _share(odds: Floats, prior: Floats) -> float:
+    """Its square grows as the evidence raises the chance of any error. The first case has none."""
+    chance, before = (1 - float(np.exp(each[0] - np.logaddexp.reduce(each))) for each in (odds, prior))
+    if chance > 0.5:
+        return 1.0
+    if not chance > before:
+        return 0.0
+    share = ((chance - before) / (_TAIL - before) / gate(2, _TAIL)) ** 0.5
+    return min(int(share * SHARE_STEPS), SHARE_STEPS - 1) / SHARE_STEPS
 
 
 def likeliest(group: Group, moments: Floats) -> tuple[Floats, float, float]:

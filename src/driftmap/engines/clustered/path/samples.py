@@ -138,7 +138,7 @@ class Samples:
         store = segments.store
         made, responses, least, most = of_block(segments, forces, at, _sampled(store.blocks[at]))
         self._shelf.put(at, _encode(made))
-        behind, ahead = blocks_behind(at)
+        behind, ahead = blocks_behind(store, at)
         blocks = min(store.block_of(least), behind), max(store.block_of(most + 1), ahead)
         seqs = [
             seq for near in store.blocks[blocks[0] : blocks[1] + 1] for seq in near.seqs[:1] + near.seqs[-1:]

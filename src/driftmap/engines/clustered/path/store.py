@@ -104,6 +104,7 @@ class Store:
         self._loaded: OrderedDict[int, _Loaded] = OrderedDict()
         self._runs = [block.start for block in blocks if block.opens]
         self.calibrations: dict[int, Any] = {}  # What `calibrating` has worked out, by block.
+        self._seconds: dict[int, float] = {}
 
     @property
     def newest(self) -> int:
@@ -122,6 +123,15 @@ class Store:
 
     def block_of(self, number: int) -> int:
         return bisect_left(self.blocks, number, key=lambda block: block.start + block.steps)
+
+    def seconds_of(self, at: int) -> float:
+        """How long that block took by the log's own times. It is infinite unless its run goes on after it."""
+        if at + 1 == len(self.blocks) or self.blocks[at + 1].opens:
+            return inf
+        if at not in self._seconds:
+            first, last = (self._read_log(x.seqs[0], x.seqs[0])[0] for x in self.blocks[at : at + 2])
+            self._seconds[at] = last.t - first.t
+        return self._seconds[at]
 
     def blocks_with(self, ranges: Ints) -> list[int]:
         """Those that have any of the seqs in these merged ranges."""

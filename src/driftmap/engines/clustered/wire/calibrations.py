@@ -3,7 +3,7 @@
 import numpy as np
 
 from driftmap.engines.clustered.wire import bits
-from driftmap.gaussian.calibration import TILT, Calibration, Camera, likely_errors
+from driftmap.gaussian.calibration import SHARE_STEPS, TILT, Calibration, Camera, likely_errors
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats, Ints
 
@@ -16,25 +16,28 @@ _CAMERA_STEPS = 10_000
 def write(
     calibration: Calibration, slopes: Floats | None = None, of_steps: Floats | None = None
 ) -> list[Ints]:
-    errors, yaw_sigma, variance, is_sure = calibration
+    errors, yaw_sigma, variance, share, since = calibration
     likely = likely_errors(group := _GROUPS[len(errors)])
     has_tilts = slopes is not None and bool(slopes[:, TILT[group.dim]].any())
-    flags = is_sure + 2 * has_tilts
+    flags = calibration.is_sure + 2 * has_tilts
     moves = np.empty(0) if slopes is None else (slopes * likely)[:, _stated(group, has_tilts)]
     if variance > 1 and of_steps is not None:
         values, axes = np.linalg.eigh((variance - 1) * of_steps)
         shakes = axes[:, is_felt := values > _FELT] * values[is_felt] ** 0.5
         moves, flags = np.hstack([moves, shakes]), flags + 4 * (1 + shakes.shape[1])
     head = np.append(errors / likely * _ERROR_STEPS, [-2 * np.log2(yaw_sigma), variance - 1, flags])
-    return [np.rint(column).astype(np.int64) for column in (head, moves * _SLOPE_STEPS)]
+    head, steps = (np.rint(column).astype(np.int64) for column in (head, moves * _SLOPE_STEPS))
+    seldom = round(share * SHARE_STEPS) % SHARE_STEPS, since
+    return [np.append(head, seldom) if any(seldom) else head, steps]
 
 
 def read(group: Group, head: Ints, steps: Ints) -> tuple[Calibration, Floats | None, Floats | None]:
     """With the slopes, and a factor's `shakes`."""
-    likely, (known, excess, flags) = likely_errors(group), head[-3:].tolist()
-    calibration = Calibration(
-        head[:-3] * likely / _ERROR_STEPS, 2 ** (-known / 2), excess + 1.0, bool(flags & 1)
-    )
+    likely = likely_errors(group)
+    known, excess, flags, *seldom = head[len(likely) :].tolist()
+    shares, since = seldom or (0, 0)
+    errors, share = head[: len(likely)] * likely / _ERROR_STEPS, (flags & 1) + shares / SHARE_STEPS
+    calibration = Calibration(errors, 2 ** (-known / 2), excess + 1.0, share, since)
     if not len(steps):
         return calibration, None, None
     stated, count = _stated(group, bool(flags & 2)), flags // 4 - 1

@@ -1,0 +1,75 @@
+"""Which of the errors that robots state of their own sensors count, and how far.
+
+A robot's own evidence gives its errors a share. And the more of all path is surely biased, the likelier it is
+that the errors in the rest are real too. That also covers what was summed before its owner was sure.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.gaussian import tables
+from driftmap.gaussian.calibration import Calibration, likely_errors
+from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.table import FLAW_COLUMNS
+from driftmap.model.arrays import Floats
+
+_COMMON = 0.1  # Where that share of the path is surely biased, the errors that the rest shows count in full.
+
+
+class Admitted(NamedTuple):
+    flaws: Floats  # By row of the tables.
+    errors: Floats  # By claim.
+    eras: dict[int, list[Calibration]]  # By robot: one for each state of its sensors, the newest first.
+    is_sure: bool  # Some owner is.
+    is_common: bool
+
+
+def admitted(problem: Problem) -> Admitted:
+    flaws, eras, held = _flaws(problem), _eras(problem), tables.diagonal(problem.tables.upper)
+    of_sums = flaws[flaws[:, 2] * held > 0, 2].sum() / held.sum() if held.sum() > 0 else 0.0
+    of_raw = sum(any(each.is_sure for each in own) for own in eras.values()) / max(len(eras), 1)
+    sure = float(max(of_sums, of_raw))
+    least = min(sure / _COMMON, 1.0) ** 0.5
+    standing = flaws[:, 2] / np.where(held != 0, held, np.inf)
+    flaws[:, 0] *= np.where(standing > 0, 1.0, np.sqrt(np.abs(standing)).clip(least, 1))
+    flaws[:, 2] *= standing > 0
+    return Admitted(flaws, _errors(problem, eras, least), eras, sure > 0, sure > _COMMON)
+
+
+def _flaws(problem: Problem) -> Floats:
+    flaws = np.zeros((problem.row_start[-1], FLAW_COLUMNS))
+    for at in np.flatnonzero(problem.is_table).tolist():
+        if (table := problem.claims[at].table) and table.flaws is not None:
+            flaws[problem.row_start[at] : problem.row_start[at + 1]] = table.flaws
+    return flaws
+
+
+def _eras(problem: Problem) -> dict[int, list[Calibration]]:
+    """Each is the best informed of those on its raw path. The newest of them says where the era began."""
+    stated = {
+        x.factor.anchor: own
+        for x in problem.claims
+        if (own := x.calibration) and x.factor and len(own.errors)
+    }
+    eras: dict[int, list[Calibration]] = {}
+    for robot, pose in sorted(stated, reverse=True):
+        own, later = stated[robot, pose], eras.setdefault(robot, [])
+        if not later or pose < later[-1].since:
+            later.append(own)
+        elif own.since >= later[-1].since and own.yaw_sigma < later[-1].yaw_sigma:
+            later[-1] = own._replace(since=later[-1].since)
+    return eras
+
+
+def _errors(problem: Problem, eras: dict[int, list[Calibration]], least: float) -> Floats:
+    """By claim: those of its anchor's era, with at least that share."""
+    errors = np.zeros((problem.pose_count, len(likely_errors(problem.group))))
+    erring = {robot: own for robot, own in eras.items() if least or any(each.share for each in own)}
+    if erring:
+        robots, poses = np.array([(robot % 2**63, pose) for robot, pose in problem.keys.poses]).T
+        for robot, own in erring.items():
+            nodes = np.flatnonzero(robots == robot)
+            for era in reversed(own):
+                errors[nodes[poses[nodes] >= era.since]] = era.errors * max(era.share, least)
+    return errors[problem.anchor]
