@@ -9,6 +9,7 @@ import numpy as np
 
 from driftmap.gaussian import coordinates, tables
 from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.table import Row
 from driftmap.geometry.vertical import level_axes, tilt_of, tilt_residual, turn_between
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -74,6 +75,16 @@ class Verticals:
         for frame, node in self.plumbs.items():
             free[node, 3:5] = True
             if (up := ups[homes == frame].sum(axis=0)).any():
-                turn = group.rotation(values[node])
-                turn = turn_between(turn[:, 2], up) @ turn if node in problem.mine_axes else level_axes(up)
+                turn = self._rolled(values, node, up) if node in problem.mine_axes else level_axes(up)
                 values[node] = group.pose_of(turn, values[node, :3])
+
+    def _rolled(self, values: Floats, node: int, up: Floats) -> Floats:
+        """The rotation of a pose with the mine's axes, rolled upright about the hinges that it sees.
+
+        Any other turn would tear those hinges open, and the first step of the solve could fold the map.
+        """
+        problem, seen = self._problem, self._problem.tables
+        in_rows = seen.ends[(seen.kind == Row.SEEN.value) & (seen.seen // 3 == node), 0]
+        ends = np.append(in_rows, np.flatnonzero(problem.anchor[problem.end_claim] == node))
+        turn, hinges = problem.group.rotation(values[node]), values[problem.end_node[ends], :3]
+        return turn_between(turn[:, 2], up, hinges - values[node, :3]) @ turn

@@ -15,6 +15,7 @@ from driftmap.model.arrays import Bools, Floats
 
 _RIM_SIGMAS = 4.0  # Of the pitch.
 _STEEP = 0.2  # The cosine of a pitch that is 11.5° from the vertical. No cone is wider.
+_TIE_BREAK_M = 1e-3  # If the points leave the choice open, the least rotation wins.
 
 
 def is_steep(tilt: Floats) -> Bools:
@@ -71,6 +72,8 @@ def level_axes(up: Floats) -> Floats:
     return np.stack([np.cross(side, up), side, up], axis=-1)
 
 
-def turn_between(one: Floats, other: Floats) -> Floats:
-    """The least rotation that takes one direction to the other."""
-    return np.asarray(Rotation.align_vectors(other, one)[0].as_matrix())
+def turn_between(one: Floats, other: Floats, spared: Floats) -> Floats:
+    """Of the rotations that take one direction to the other, the one that moves the `spared` points least."""
+    spared = np.vstack([spared, _TIE_BREAK_M * np.eye(3)])
+    weights = np.append(np.inf, np.ones(len(spared)))
+    return np.asarray(Rotation.align_vectors([other, *spared], [one, *spared], weights)[0].as_matrix())

@@ -13,7 +13,6 @@ STALE_FORCE = open_bug(
     r"at 5\d.\d+ s, it is \d\d mm off", "a sum brings closures' forces before any pin has them"
 )
 STALE_PIN = open_bug(r"at 31.\d+ s, it is \d\d mm off", "see journal/nothing-leaves-the-belief.md")
-FOLDED = open_bug(r"at 60.\d+ s, it is \d{5} mm off", "raw path that hangs from two tags in 3D folds the map")
 TRIALS = [
     Trial("sparse", "live", 1),
     Trial("bare", "lossy", 1),
@@ -24,7 +23,7 @@ TRIALS = [
     Trial("recut", "live", 109),
     pytest.param(Trial("halting", "gaps", 13), marks=FIRST_PIN),
     pytest.param(Trial("recut", "live", 102), marks=STALE_FORCE),
-    pytest.param(Trial("sparse", "live", 105), marks=FOLDED),
+    Trial("sparse", "live", 105),
     pytest.param(Trial("stragglers", "live", 206), marks=STALE_PIN),
 ]
 

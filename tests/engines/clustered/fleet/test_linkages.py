@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+from scipy.spatial.transform import Rotation
 
 from driftmap.geometry import GROUPS
-from driftmap.model.measurements import Odometry, PosePrior, Sighting, Survey
+from driftmap.geometry.vertical import tilt_of
+from driftmap.model.measurements import Odometry, PosePrior, Sighting, Survey, Tilt
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import with_prior
@@ -77,6 +79,30 @@ def test_a_ring_of_hinges_with_one_to_spare_shapes_its_frames(seed):
             tags[a][4 * a + b] = tags[b][4 * a + b] = ways[a][:2] + along[0] * ahead[0] + 1.5 * ahead[1]
     logs = {robot: passing(4 * seed + robot, starts[robot], tags[robot]) for robot in range(4)}
     Table(logs | {0: with_prior(2, logs[0])}).rest().assert_exact()
+
+
+def tilted(log, start):
+    """The same level or sloping drive, with an inclinometer."""
+    value = tilt_of(GROUPS[3].rotation(GROUPS[3].exp(start))[2]).tolist()
+    return renumbered(
+        [*log, *(Tilt(seq=0, t=3.0, pose=x, value=value, sigma=[0.01] * 2) for x in (0, 20, 40))]
+    )
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("paths", [2, 3], ids=["line", "ring"])
+def test_hinged_paths_with_tilts_are_stood_upright(paths, seed):
+    """Each runs from one tag to the next, rolled any way."""
+    group, rng, logs = GROUPS[3], np.random.default_rng(seed), {}
+    corners = np.array([[0.0, 0, 0], [38, 0, 0], [19, 33 * rng.choice([-1, 1]), 0]])[:paths]
+    tags = corners + rng.uniform(-2, 2, corners.shape)
+    for robot in range(paths):
+        ends = [robot, (robot + 1) % paths]
+        x, y, _ = np.diff(corners[ends], axis=0)[0]
+        turn = Rotation.from_euler("ZX", [np.arctan2(y, x), robot * rng.uniform(-1.5, 1.5)]).as_matrix()
+        start = group.log(group.pose_of(turn, corners[robot]))
+        logs[robot] = tilted(passing(3 * seed + robot, start, {n: tags[n] for n in ends}), start)
+    Table(logs | {0: with_prior(3, logs[0])}).rest().assert_exact()
 
 
 def prior(pose, value, sigma):
