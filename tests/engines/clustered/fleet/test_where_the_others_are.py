@@ -1,12 +1,14 @@
 """`/v1/robots` has the covers that the owner has and true ages, and forgets nobody."""
 
 import json
+from collections import Counter
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.wire import terms
+from driftmap.engines.clustered.wire.states import State
 from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.model.measurements import Sighting
 from driftmap.robot.queries import PosesQuery
@@ -96,3 +98,16 @@ def test_a_vehicle_stays_listed_through_any_number_of_such_reports_and_a_restart
     after = others(table, 2)[1]
     assert after["id"] == before["id"] < 900
     assert after["age_s"] == pytest.approx(table.now_s - after["t"], abs=1)
+
+
+def test_solves_decode_no_report_twice(monkeypatch):
+    """In a large fleet that took longer than the solves themselves."""
+    decoded, decode = Counter(), State.from_bytes
+
+    def counting(body, with_where=False):
+        decoded[body] += with_where
+        return decode(body, with_where)
+
+    monkeypatch.setattr(State, "from_bytes", counting)
+    Table({0: drive(2, 1200), 1: []}).rest()
+    assert max(count for body, count in decoded.items() if decode(body, True).where) == 1

@@ -1,10 +1,11 @@
 """The other robots' last poses: what each has said of where it is, placed on this robot's map."""
 
+import heapq
 from collections import defaultdict
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from itertools import islice
 from math import inf
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -37,6 +38,17 @@ class Word(NamedTuple):
     heard_s: float
     life: int
     body: bytes
+    shared: int  # How many measurements it had shared, or -1 if it was not done.
+
+
+def _word(robot: int, life: int, body: bytes, heard_s: float) -> Word | None:
+    state = State.from_bytes(body, with_where=True)
+    shared = state.done.measurements if state.done else -1
+    return Word(robot, state.where, heard_s, life, body, shared) if state.where else None
+
+
+def _newest_first(word: Word) -> tuple[int, int]:
+    return -word.said.pose, -word.shared
 
 
 class Heard:
@@ -44,9 +56,11 @@ class Heard:
 
     def __init__(self, notes: Mapping[bytes, bytes]) -> None:
         noted = msgspec.msgpack.decode(notes[NOTE], type=list[_Source]) if NOTE in notes else []
-        self._placed = dict.fromkeys(noted, inf)  # With the time when each was heard, as in the next.
+        self._placed = {word.robot: word for source in noted if (word := _word(*source, inf))}
+        self._has_stepped = False
+        # By robot and life, with the time when each was heard.
         self._bodies: dict[tuple[int, int], dict[bytes, float]] = defaultdict(dict)
-        self._undated: list[tuple[dict[Any, float], object]] = [(self._placed, source) for source in noted]
+        self._undated: list[tuple[dict[bytes, float], bytes]] = []
 
     def apply(self, change: Change) -> None:
         for record in change.added:
@@ -58,34 +72,51 @@ class Heard:
                     del bodies[next(iter(bodies))]
 
     def step(self, now_s: float) -> None:
+        if not self._has_stepped:
+            self._placed = {robot: word._replace(heard_s=now_s) for robot, word in self._placed.items()}
         for bodies, body in self._undated:
             if bodies.get(body) == inf:
                 bodies[body] = now_s
-        self._undated = []
+        self._undated, self._has_stepped = [], True
 
-    def keep(self, placeable: Sequence[Word]) -> dict[bytes, bytes | None]:
-        """Returns the notes by which those robots stay listed, whatever becomes of their later words."""
-        before, robots = self._placed, {word.robot for word in placeable}
-        self._placed = {source: heard_s for source, heard_s in before.items() if source[0] not in robots}
-        self._placed |= {(word.robot, word.life, word.body): word.heard_s for word in placeable}
-        return {} if self._placed.keys() == before.keys() else {NOTE: msgspec.msgpack.encode([*self._placed])}
+    def keep(
+        self, own: int, outcasts: Container[int], placeable: Callable[[dict[int, list[Word]]], list[Word]]
+    ) -> dict[bytes, bytes | None]:
+        """Returns the notes by which placeable robots stay listed, whatever becomes of their later words.
+
+        It follows every solve, so it decodes a robot's older words only if the newest won't do.
+        """
+        before, unread = self._sources(), self._unread(own, outcasts)
+        found = placeable({robot: [*islice(words, 1)] for robot, words in unread.items()})
+        placed = {word.robot for word in found}
+        found += placeable({robot: [*words] for robot, words in unread.items() if robot not in placed})
+        for word in found:
+            last = self._placed.get(word.robot, word)
+            first_heard_s = last.heard_s if last.said.pose == word.said.pose else inf
+            self._placed[word.robot] = word._replace(heard_s=min(first_heard_s, word.heard_s))
+        return {} if (sources := self._sources()) == before else {NOTE: msgspec.msgpack.encode(sources)}
+
+    def _sources(self) -> list[_Source]:
+        return [(word.robot, word.life, word.body) for word in self._placed.values()]
 
     def words(self, own: int, outcasts: Container[int]) -> dict[int, list[Word]]:
         """By robot, the newest pose first."""
-        lives = dict(self._bodies)
-        for (robot, life, body), heard_s in self._placed.items():
-            if body not in (bodies := lives.get((robot, life), {})):
-                lives[robot, life] = {body: heard_s} | bodies
-        found = defaultdict(list)
-        for (robot, life), bodies in sorted(lives.items()):
-            for body, heard_s in reversed(bodies.items()):
-                state = State.from_bytes(body, with_where=True)
-                if state.where and robot != own and name_of(robot, life) not in outcasts:
-                    rank = -state.where.pose, -(state.done.measurements if state.done else -1)
-                    found[robot].append((rank, Word(robot, state.where, heard_s, life, body)))
-        return {
-            x: _dated([word for _, word in sorted(some, key=lambda x: x[0])]) for x, some in found.items()
-        }
+        return {x: _dated(sorted(some, key=_newest_first)) for x, some in self._unread(own, outcasts).items()}
+
+    def _unread(self, own: int, outcasts: Container[int]) -> dict[int, Iterator[Word]]:
+        lives = defaultdict(list)
+        for robot, life in sorted(self._bodies.keys() | {source[:2] for source in self._sources()}):
+            if robot != own and name_of(robot, life) not in outcasts:
+                lives[robot].append(self._words_of(robot, life))
+        return {robot: iter(heapq.merge(*some, key=_newest_first)) for robot, some in lives.items()}
+
+    def _words_of(self, robot: int, life: int) -> Iterator[Word]:
+        placed, bodies = self._placed.get(robot), self._bodies.get((robot, life), {})
+        known = {placed.body: placed} if placed and placed.life == life else {}
+        for body, heard_s in reversed(bodies.items()):
+            if word := known.pop(body, None) or _word(robot, life, body, heard_s):
+                yield word
+        yield from known.values()
 
 
 def _dated(words: list[Word]) -> list[Word]:
