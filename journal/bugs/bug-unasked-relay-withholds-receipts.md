@@ -6,4 +6,6 @@ With an idle vehicle in the relay's place, the receipt comes unasked.
 
 **Cause.** `Mapper.review` looks for misplaced terms only after a solve, and a relay solves only when asked. So a query changes what is sent.
 
-**Open.** `test_asking_a_relay_changes_no_other_robots_map` shows it, as an expected failure.
+**Fix.** [The same as for the keepers](bug-unasked-keepers.md).
+
+**Test.** `test_asking_a_relay_changes_no_other_robots_map`.

@@ -1,4 +1,4 @@
-"""A relay: a fixed radio that passes on what it hears, measures nothing, and solves only if asked."""
+"""A relay: a fixed radio that passes on what it hears, measures nothing, and solves only when it must."""
 
 import math
 from collections.abc import Sequence

@@ -81,11 +81,7 @@ def test_a_peer_of_whom_only_a_start_is_in_the_evidence_has_an_age():
     assert 1 not in answer.evidence.included or answer.peer_age_s is not None, "a peer is in use with no age"
 
 
-@pytest.mark.parametrize(
-    "stations",
-    [[], pytest.param([1, 8, 9], marks=open_bug("a query moved", "journal/bugs/bug-unasked-keepers.md"))],
-    ids=["robots", "relays"],
-)
+@pytest.mark.parametrize("stations", [[], [1, 8, 9]], ids=["robots", "relays"])
 def test_asking_the_keeper_of_a_misplaced_term_changes_no_map(stations, monkeypatch):
     """Robot 0 glimpses a tag that robot 2 sees well, and that has moved when robot 1 comes by."""
     monkeypatch.setattr(Logs, "stations", stations, raising=False)

@@ -9,7 +9,6 @@ from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Logs, Table, renumbered
 from tests.engines.clustered.fleet.test_new_disks import later
 from tests.engines.clustered.owner import with_prior
-from tests.open_bugs import open_bug
 
 TAG, ROOM, RELAY = 7, 10_000, 10_001
 
@@ -21,7 +20,6 @@ def passing(poses, seed, moved_m):
     return log
 
 
-@open_bug("a status has moved the map", "bug-unasked-relay-withholds-receipts")
 def test_asking_a_relay_changes_no_other_robots_map(monkeypatch):
     """Robot 0 passes a tag, glimpses it once it is moved, and dies. Only the relay keeps its terms."""
     monkeypatch.setattr(Logs, "stations", [ROOM, RELAY], raising=False)
