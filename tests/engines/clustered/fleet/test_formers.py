@@ -69,6 +69,17 @@ def test_its_closures_stay_in_use_if_the_contact_ends_there_and_after_a_power_lo
     table.rest().assert_same(before)
 
 
+def test_and_if_it_is_killed_before_its_engine_has_seen_the_increments():
+    table = parted()
+    before, engine = table.snapshot(PARKED), table.engine(PARKED)
+    ours, theirs = (table.hosts[robot].disk.archive.sums for robot in (PARKED, 0))
+    for name in [held.name for held in engine._mapper._holdings.sums.values() if is_separator(held)]:
+        ours.add(theirs.between(name, ours.held(name), theirs.held(name), engine.compose))
+    table.reboot(PARKED)
+    assert lost(before, table.rest().snapshot(PARKED)) == {}
+    table.assert_same(before)
+
+
 def test_a_newcomer_comes_to_use_them_too_and_nothing_is_left_once_the_path_has_come():
     table, before = with_only_the_separators()
     table.restart(NEWCOMER)

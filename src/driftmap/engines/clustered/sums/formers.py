@@ -6,7 +6,7 @@ first. Then all its earlier terms would leave the belief, for good if the contac
 Any two formers are apart, or one has the other, since boundaries only grow and absorb each other.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -14,6 +14,7 @@ from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
 from driftmap.engines.clustered.sums.held import BOUNDARY, HeldSum
 from driftmap.engines.clustered.wire.sums import Head, Rows
 from driftmap.engines.clustered.wire.terms import Addressed
+from driftmap.model.messages import SumNews
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,14 @@ class Former:
     @cached_property
     def needs(self) -> Rows:
         return self.term.share.account.needs.tolist()
+
+
+def earlier_boundaries(whole: SumNews) -> Iterator[Former]:
+    """At the versions between that sum's bodies."""
+    held = HeldSum(whole.sum)
+    for body in whole.bodies[:-1]:
+        if held.add(0, [body], are_all=False).ranges[BOUNDARY]:
+            yield Former.of(held)
 
 
 def standing_in(held: HeldSum, formers: Iterable[Former], met: Coverage) -> list[Former]:
