@@ -20,7 +20,7 @@ from driftmap.gaussian.widening import MARGIN
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Provenance
 from driftmap.model.measurements import Measurement, Odometry, Sighting
-from driftmap.model.messages import Record, SumNews
+from driftmap.model.messages import Change, Record, SumNews
 from driftmap.robot.admission import Admitted
 from driftmap.robot.fixes import Fix
 from driftmap.robot.log import Log
@@ -60,12 +60,14 @@ class Reckoner:
         self._handovers += 1
         return self._handovers
 
-    def hear(self, records: Sequence[Record], sums: Sequence[SumNews], published: Collection[Record]) -> None:
+    def hear(self, change: Change, sums: Sequence[SumNews], published: Collection[Record]) -> None:
         """All news may overturn a fix, except states, and what the robot has just `published` of its log."""
         if self._first_informed > self._handovers:
             return
-        said = (record for record in records if record.topic != STATE_TOPIC)
-        if sums or any(record not in published or _has_closure(record) for record in said):
+        said = (record for record in change.added if record.topic != STATE_TOPIC)
+        # A record that is itself outdated when it comes may still remove an older one.
+        lapsed = {(x.owner, x.topic) for x in change.removed} - {(x.owner, x.topic) for x in change.added}
+        if sums or lapsed or any(record not in published or _has_closure(record) for record in said):
             self.expire()
 
     def expire(self) -> None:

@@ -6,7 +6,12 @@ import msgspec
 import numpy as np
 import pytest
 
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.model.beliefs import Progress
 from driftmap.model.measurements import Closure, Sighting
+from driftmap.model.messages import Change
+from driftmap.robot.handover import Outcome
 from driftmap.robot.queries import PosesQuery
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
@@ -46,3 +51,29 @@ def test_its_error_bars_cover_that_news(case):
             assert abs(pose.mean[1]) < 6 * np.sqrt(pose.covariance[1][1]), "the truth is missed"
         table.run_for(0.1)
     assert is_refuted and abs(pose.mean[1]) < 0.2 and not pose.unsolved_news
+
+
+def with_a_quick_pose():
+    table = Table({0: driven(0, PRIORS), 1: driven(2, PRIORS)}).rest()
+    front = table.robot(0).front
+    table.pose(0)
+    assert has_a_quick_pose(front)
+    return table, front
+
+
+def has_a_quick_pose(front):
+    return front.reckoner.at(front.acknowledged, front.provenance) is not None
+
+
+def test_a_record_that_is_only_removed_takes_a_solve():
+    table, front = with_a_quick_pose()
+    prior = next(x for x in table.records if (x.owner, x.topic) == (1, topic_of(Subject.SINGLE, 2)))
+    front.exchange.take_change = lambda: Change([prior], [])
+    front.poll(table.now_s)
+    assert not has_a_quick_pose(front)
+
+
+def test_and_so_does_a_drive_that_is_cast_out():
+    _, front = with_a_quick_pose()
+    front.apply(Outcome([], [], np.inf, Progress("catching_up", counts={"outcasts": 1}), front.provenance))
+    assert not has_a_quick_pose(front)
