@@ -1,11 +1,12 @@
 """Makes the folders beside this file. It needs the Python of an installed release 0.5.0:
 
-    python -m tests.engines.clustered.release_0_5.make_folders
+    python -m tests.engines.clustered.release_0_5.make_folders [NAME ...]
 
-Each is of a shift that was cut short in the middle of a retirement. See `stored.py`.
+Most are of a shift that was cut short in the middle of a retirement. See `stored.py`.
 """
 
 import json
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
@@ -14,7 +15,7 @@ from driftmap.robot.sqlite_disk import SqliteDisk
 from driftmap.virtual import VirtualFleet
 from tests.engines.clustered.contacts.listening import LISTENER
 from tests.engines.clustered.fleet.table import Logs
-from tests.engines.clustered.release_0_5.stored import SHIFTS, logs_of, packed_folders
+from tests.engines.clustered.release_0_5.stored import UNSCREENED, logs_of, packed_folders
 
 
 def awaits_a_sum(fleet):
@@ -45,6 +46,7 @@ ENDS = {
     "retired_path_2d": has_withdrawn_path,
     "retired_path_3d": awaits_a_sum,
     "retired_closures": is_asking_again,
+    UNSCREENED: lambda fleet: fleet.now_s > 40,
 }
 
 
@@ -69,6 +71,7 @@ def make(name, folder):
     fleet = CutShort(Logs(logs, None), "clustered", 0, iter(disks).__next__, feed_s=0.5)
     fleet.is_due = ENDS[name]
     fleet.run_shift()
+    fleet.run_for(20.0)
     assert fleet.evidence, f"{name} never came to that point"
     for disk in disks:
         disk.close()
@@ -78,6 +81,6 @@ def make(name, folder):
 
 
 if __name__ == "__main__":
-    for name in SHIFTS:
+    for name in sys.argv[1:] or ENDS:
         with tempfile.TemporaryDirectory() as scratch:
             make(name, Path(scratch))

@@ -10,15 +10,22 @@ import tempfile
 from contextlib import closing
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from driftmap.model.measurements import Closure, Sighting
 from driftmap.robot.disk import MemoryDisk
 from driftmap.robot.sqlite_disk import SqliteDisk
 from tests.engines.clustered.contacts import mines
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.fleet.table import renumbered
 
 SHIFTS = {
     "retired_path_2d": (mines.closures, 1),
     "retired_path_3d": (mines.sparse, 1),
     "retired_closures": (mines.closures, 2),
 }
+UNSCREENED = "unscreened_sightings"  # One more set, of a whole drive: see `logs_of`.
+LATE_S = 22.01
 
 
 def packed_folders(name):
@@ -27,8 +34,21 @@ def packed_folders(name):
 
 def logs_of(name):
     """Of the whole shift, of which the folders have the first part."""
+    if name == UNSCREENED:
+        return {0: _with_bad_late_sightings()}
     mine, seed = SHIFTS[name]
     return mine(seed, random.Random(f"{mine.__name__} {seed}")).logs
+
+
+def _with_bad_late_sightings():
+    """At `LATE_S` raw path gets a repeated and a false sighting. A closure then cuts that piece again."""
+    log = drive(2, 600)
+    seen = next(m for m in log if isinstance(m, Sighting) and m.pose >= 100)
+    late = [replace(seen, t=LATE_S), replace(seen, t=LATE_S, value=[seen.value[0] + 0.6, seen.value[1]])]
+    closure = Closure(
+        seq=0, t=LATE_S + 1, pose=108, peer=0, peer_pose=110, value=[0.1, 0, 0], sigma=[0.1] * 3
+    )
+    return renumbered(sorted([*log, *late, closure], key=lambda m: m.t))
 
 
 def unpacked(name):

@@ -29,6 +29,7 @@ class _Head(msgspec.Struct, array_like=True):
     recent: list[bytes]  # Only release 0.3 fills it. Its notes have no digests.
     digest_pages: int = 0
     placed: bytes = b""
+    is_screened: bool = False  # See `stragglers.py`.
 
 
 class Recalled(NamedTuple):
@@ -45,6 +46,7 @@ class Memory:
     changed: set[int] = field(default_factory=set)  # Blocks.
     repeats: list[int] = field(default_factory=list)  # The seqs off the path that are copies.
     _noted: _Head = field(default_factory=lambda: _Head(-1, 0, 0, 1, b"", []))
+    is_screened: bool = True  # Whether the raw pieces are known to have only screened readings.
 
     @classmethod
     def recalled(cls, notes: MutableMapping[bytes, bytes]) -> tuple["Memory", Recalled]:
@@ -61,7 +63,7 @@ class Memory:
                 digests = Digests(pages) if pages else None
                 placed = bits.unpack(head.placed)[0].cumsum().reshape(-1, 2) if head.placed else NO_RANGES
                 recalled = Recalled(head.last_seq, blocks, times, off_path.reshape(-1, 2), digests, placed)
-                return cls(set(), repeats.tolist(), head), recalled
+                return cls(set(), repeats.tolist(), head, head.is_screened), recalled
         except (KeyError, msgspec.DecodeError):
             pass
         return cls(), Recalled(-1, [], Times(), NO_RANGES, Digests())
@@ -87,6 +89,6 @@ class Memory:
         notes |= {_DIGESTS % at: page for at, page in changed.items()}
         time_pages = noted.pages - 1 + len(pages)
         self._noted = _Head(last_seq, len(blocks), sizes, time_pages, singles, [], max(changed) + 1)
-        self._noted.placed = bits.pack(gaps(placed))
+        self._noted.placed, self._noted.is_screened = bits.pack(gaps(placed)), self.is_screened
         self.changed = set()
         return notes | {_HEAD: encode(self._noted)}
