@@ -25,11 +25,12 @@ from driftmap.model.beliefs import LastPose
 from driftmap.model.messages import Change
 from driftmap.outliers.belief import Belief
 
-NOTE = b"last words"
+NOTE, COVERED_NOTE = b"last words", b"covered words"
 _KEPT = 4  # States of each life. A state may overtake the term that brings its tags.
 _NUDGE = 1e-5
 Anonymous = Sequence[tuple[int, int, int, int, int]]  # Robot, first seq, last seq, tag and the belief's id.
 _Source = tuple[int, int, bytes]  # A robot, one of its lives, and a state of that life's.
+_SOURCES = msgspec.msgpack.Decoder(list[_Source])
 
 
 class Word(NamedTuple):
@@ -39,6 +40,9 @@ class Word(NamedTuple):
     life: int
     body: bytes
     shared: int  # How many measurements it had shared, or -1 if it was not done.
+
+
+_Placer = Callable[[dict[int, list[Word]]], list[Word]]  # Gives the first of each that a belief can place.
 
 
 def _word(robot: int, life: int, body: bytes, heard_s: float) -> Word | None:
@@ -52,24 +56,39 @@ def _newest_first(word: Word) -> tuple[int, int]:
 
 
 class Heard:
-    """Each life's newest states, and each robot's last that could be placed, which is kept in the notes."""
+    """Each life's newest states, and the earlier ones by which a robot stays listed if those can't be placed.
+
+    The notes keep each robot's last word that a solve has placed, and each life's last *covered* state: one
+    whose marked path a solve has used. That can nearly always be placed, and to make sure for a whole fleet
+    would cost half as much as the solve.
+    """
 
     def __init__(self, notes: Mapping[bytes, bytes]) -> None:
-        noted = msgspec.msgpack.decode(notes[NOTE], type=list[_Source]) if NOTE in notes else []
-        self._placed = {word.robot: word for source in noted if (word := _word(*source, inf))}
+        placed, covered = (
+            _SOURCES.decode(notes[key]) if key in notes else [] for key in (NOTE, COVERED_NOTE)
+        )
+        self._placed = {word.robot: word for source in placed if (word := _word(*source, inf))}
         self._has_stepped = False
-        # By robot and life, with the time when each was heard.
+        # These are by robot and life. A body has the time when it was heard.
+        self._covered = {(robot, life): body for robot, life, body in covered}
         self._bodies: dict[tuple[int, int], dict[bytes, float]] = defaultdict(dict)
+        self._uncovered: dict[tuple[int, int], tuple[bytes, int]] = {}  # The newest, and its last mark's seq.
         self._undated: list[tuple[dict[bytes, float], bytes]] = []
+        for source in covered:
+            self._add(*source)
 
     def apply(self, change: Change) -> None:
         for record in change.added:
             if record.first != LIFE_SPAN:
-                bodies = self._bodies[record.owner, life_of(record.first)]
-                bodies.setdefault(record.body, inf)
-                self._undated.append((bodies, record.body))
-                if len(bodies) > _KEPT:
-                    del bodies[next(iter(bodies))]
+                self._add(record.owner, life_of(record.first), record.body)
+
+    def _add(self, robot: int, life: int, body: bytes) -> None:
+        bodies = self._bodies[robot, life]
+        bodies.setdefault(body, inf)
+        self._undated.append((bodies, body))
+        self._uncovered[robot, life] = body, max(State.from_bytes(body).marks, default=-1)
+        if len(spare := [x for x in bodies if x != self._covered.get((robot, life))]) > _KEPT:
+            del bodies[spare[0]]
 
     def step(self, now_s: float) -> None:
         if not self._has_stepped:
@@ -80,21 +99,28 @@ class Heard:
         self._undated, self._has_stepped = [], True
 
     def keep(
-        self, own: int, outcasts: Container[int], placeable: Callable[[dict[int, list[Word]]], list[Word]]
-    ) -> dict[bytes, bytes | None]:
-        """Returns the notes by which placeable robots stay listed, whatever becomes of their later words.
-
-        It follows every solve, so it decodes a robot's older words only if the newest won't do.
-        """
-        before, unread = self._sources(), self._unread(own, outcasts)
+        self, own: int, outcasts: Container[int], used: Coverage, placeable: _Placer
+    ) -> dict[bytes, bytes]:
+        """After a solve that has `used` so much. Returns the notes that have changed."""
+        before = self._notes()
+        for (robot, life), (body, seq) in list(self._uncovered.items()):
+            if used.has(robot, seq, seq):
+                self._covered[robot, life] = body
+                del self._uncovered[robot, life]
+        safe = {x for x, word in self._placed.items() if name_of(x, word.life) not in outcasts}
+        safe -= {robot for robot, _ in self._uncovered}
+        unread = {robot: words for robot, words in self._unread(own, outcasts).items() if robot not in safe}
         found = placeable({robot: [*islice(words, 1)] for robot, words in unread.items()})
-        placed = {word.robot for word in found}
-        found += placeable({robot: [*words] for robot, words in unread.items() if robot not in placed})
+        found += placeable({robot: [*unread[robot]] for robot in unread.keys() - {x.robot for x in found}})
         for word in found:
             last = self._placed.get(word.robot, word)
             first_heard_s = last.heard_s if last.said.pose == word.said.pose else inf
             self._placed[word.robot] = word._replace(heard_s=min(first_heard_s, word.heard_s))
-        return {} if (sources := self._sources()) == before else {NOTE: msgspec.msgpack.encode(sources)}
+        return {key: note for key, note in self._notes().items() if note != before[key]}
+
+    def _notes(self) -> dict[bytes, bytes]:
+        covered = [(*speaker, body) for speaker, body in self._covered.items()]
+        return {NOTE: msgspec.msgpack.encode(self._sources()), COVERED_NOTE: msgspec.msgpack.encode(covered)}
 
     def _sources(self) -> list[_Source]:
         return [(word.robot, word.life, word.body) for word in self._placed.values()]
