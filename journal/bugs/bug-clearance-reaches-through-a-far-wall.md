@@ -1,0 +1,11 @@
+# Wide headings reach through a drive's far wall
+
+**Found by** a tester, a model, with the unchanged programs.
+
+**How it showed.** A route ends 0.8 m inside the wall of a 4 m drive. It gets +1.05 m if two headings, 10 and 9 m wide, leave one spot on the other side. It gets +0.67 m if there is one heading whose legs each have their own width. With one heading of one width it gets -0.81 m.
+
+**Cause.** `slabs_of` in `world/slabs.py` takes the widest other arm for the tunnel that is ended on, though that arm ends there too. And `_cut_at_a_far_wall` cuts only the slabs that have exactly the last leg's width.
+
+**Fix.** None yet: the bug is open.
+
+**Test.** `tests/clearance/test_mixed_widths.py::test_wide_headings_stop_at_the_far_wall`, which is expected to fail.

@@ -1,0 +1,11 @@
+# A copy of an edge with four decimal places counts twice
+
+**Found by** a tester, a model, with the unchanged programs.
+
+**How it showed.** Two saves of a g2o graph are joined, and one has four decimal places. Of 30 steps, 14 come again as closures, though each is within a hundredth of a sigma of its original. With six places none does.
+
+**Cause.** `_is_copy` in `formats/copies.py` allows only for rounding to six digits.
+
+**Fix.** None yet: the bug is open.
+
+**Test.** `tests/formats/test_coarse_copies.py::test_a_copy_with_four_decimal_places_counts_once`, which is expected to fail.
