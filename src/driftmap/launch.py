@@ -126,7 +126,9 @@ def _assembled(
         claim = Claim(folder, plan, site.index, site.overwrite, gather, folder_lock)
         for note in getattr(claim.source, "notes", ()):
             progress.say(note)
-        job = Assignment(plan, site.index, claim.source, claim.layout, folder, fleet_key)
+        job = Assignment(
+            plan, site.index, claim.source, claim.layout, folder, fleet_key, bool(site.fleet_key)
+        )
         machine = Machine(job, nursery, progress, stack)
         manifest = claim.commit()
         if claim.resumes:

@@ -64,10 +64,12 @@ def test_nothing_that_a_keyed_fleets_callers_send_orders_another_fault(tmp_path,
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a socket to another user")
 def test_a_fleet_with_no_key_takes_orders_from_its_own_user_alone(tmp_path):
-    with Fleet(robots=1, out=tmp_path, engine="loopy"):
+    with Fleet(robots=1, out=tmp_path, engine="loopy") as fleet:
         described = RunFolder(tmp_path).read_fleet()
         for url in f"{described.control_url}/v1/faults", f"{described.page_url}robots/0/faults":
             assert status_of(url, killing(described), {}, NOBODY) in (403, 422)
             assert entries(tmp_path)[0]["state"] == "running"
         assert status_of(url, killing(described), {}) == 200
         assert entries(tmp_path)[0]["state"] == "down"
+        fleet.fault("restart", 0)
+        assert entries(tmp_path)[0]["state"] == "running"

@@ -31,7 +31,7 @@ class Control:
         self.record: MachineRecord | None = None
         self.dismissed = False
         self._machine, self._joining = machine, joining
-        self._orders = Orders(machine.job.fleet_key)
+        self._orders = Orders(machine.job.fleet_key if machine.job.is_key_given else "")
         # Machines show each other the key wherever they listen, as if on every address.
         host = machine.job.host if machine.roll.alone else ""
         self.app = web.Application(middlewares=[guard(host, machine.job.fleet_key), _explain])

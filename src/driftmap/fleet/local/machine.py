@@ -47,6 +47,7 @@ class Assignment:
     layout: Layout
     folder: RunFolder
     fleet_key: str
+    is_key_given: bool = True  # Otherwise it was made up to sign datagrams, and no caller can know it.
 
     @property
     def host(self) -> str:
