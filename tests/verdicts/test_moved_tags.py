@@ -3,7 +3,7 @@
 import numpy as np
 
 from tests.engines.clustered.fleet.test_small_moves import TAG, passes
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import (
     Camera,
     Mine,
@@ -11,12 +11,8 @@ from tests.verdicts.mines import (
     there_and_back,
 )
 from tests.verdicts.told import (
-    DISPUTED,
-    MISSED,
     played,
 )
-
-AVERAGED = "each lone sighting passes by itself, so the two places are averaged"
 
 
 def require_both_places(mine, tag):
@@ -26,7 +22,7 @@ def require_both_places(mine, tag):
     assert told.status.disputed == [tag]
 
 
-@open_bug_with_control(MISSED, AVERAGED)
+@with_control
 def test_a_move_of_30_cm_shows_at_one_look_a_second(trigger):
     mine = Mine(1, 40).hang_tags()
     mine.move_tag(3, [0.162, 0.252], after_s=40)
@@ -34,7 +30,7 @@ def test_a_move_of_30_cm_shows_at_one_look_a_second(trigger):
     require_both_places(mine, 3)
 
 
-@open_bug_with_control(MISSED, AVERAGED)
+@with_control
 def test_a_move_of_a_metre_shows_to_a_rough_camera(trigger):
     mine = Mine(0, 24).hang_tags()
     mine.move_tag(2, [1, 0], after_s=22)
@@ -43,7 +39,7 @@ def test_a_move_of_a_metre_shows_to_a_rough_camera(trigger):
     require_both_places(mine, 2)
 
 
-@open_bug_with_control(DISPUTED, "with rough odometry a sound tag is disputed too, and the map swings")
+@with_control
 def test_a_tag_that_is_knocked_in_view_bends_no_map(trigger):
     mine = Mine(11, 20).hang_tags()
     if trigger:

@@ -17,18 +17,19 @@ from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, starts_of
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Ints
-from driftmap.outliers.debiasing import restated, select_despite_bias
+from driftmap.outliers.debiasing import restated
 from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, FOLLOWER, TAG, TIE
 from driftmap.outliers.gating.strain import Strained, freed_of
 from driftmap.outliers.hypotheses.conflicts import Conflict, OtherAnswers
 from driftmap.outliers.hypotheses.stretches import MOST_UNDERSTATED, Rival, errors_of, giving, roots_of
+from driftmap.outliers.moved_tags import select_despite_moves
 from driftmap.outliers.selection import Selection
 
 _MOST_TRIES = 8  # Any further rivals are only covered.
 
 
 def select_despite_odometry(problem: Problem) -> Selection:
-    best, won = select_despite_bias(problem), list[tuple[Rival, list[Ints]]]()
+    best, won = select_despite_moves(problem), list[tuple[Rival, list[Ints]]]()
     given = {claim.name: claim for claim in problem.claims} if best.rivals else {}
     is_close: dict[bytes, bool] = {}  # By the stretches of a rival that has lost.
     for _ in range(_MOST_TRIES):
@@ -38,7 +39,7 @@ def select_despite_odometry(problem: Problem) -> Selection:
             break
         cut = set(rival.cut.tolist())
         claims = [replace(x, is_broken=True) if at in cut else x for at, x in enumerate(problem.claims)]
-        other = select_despite_bias(broken := Problem(problem.group, claims))
+        other = select_despite_moves(broken := Problem(problem.group, claims))
         noisier, cost = _noisier(problem, rival), other.cost_beside(best)
         # Closures that no one motion mends are not one false run, though they lie in a row.
         apart = (CLOSURE - FOLLOWER) * (not other.solution.inside[rival.opposed].all())
@@ -137,7 +138,7 @@ def _noisier(problem: Problem, rival: Rival) -> Selection | None:
             paths.append(at)
     if not paths:
         return None
-    found = select_despite_bias(Problem(problem.group, claims))
+    found = select_despite_moves(Problem(problem.group, claims))
     solution, inside = found.solution, np.array(paths)[found.solution.inside[paths]]
     rows = problem.claim_rows[inside]
     held = solution.sigma.projected(starts_of(rows), solution.whitened(inside)[0])

@@ -1,0 +1,173 @@
+"""Finds a tag that has moved by all its sightings together, though each of them may pass its own test.
+
+A move is one event. So each robot's lone sightings and pieces have the old place up to some pose, and the new
+place from there on. Let those of one place shift by u, and G be their whitened Jacobian for that. With
+
+    f = Gᵀ r        M = Gᵀ G − Gᵀ J Σ Jᵀ G        the χ² falls by fᵀ M⁻¹ f,
+
+which is `score_test` for many ends at once. Both f and M add up over ends, so every such pose can be tried.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+
+from driftmap.gaussian import regular
+from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.ragged import ints, owners, runs, starts_of
+from driftmap.gaussian.solution import Solution
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.gating.chi_squared import Tester
+from driftmap.outliers.hypotheses.resolution import VOUCHING
+from driftmap.outliers.hypotheses.suspects import FALSE_ALARM, FEWEST_TRACKS
+
+_WORTH_A_TEST = 1e-3  # The chance of one cut's score, with all else held still.
+_USUAL = 0.02  # The same for the best cut of a typical tag.
+_MOST_TESTED = 4  # A tag that has moved strains its neighbours, and may not score the most.
+_EVEN_CUTS, _ROUNDS = 32, 4  # Each round also tries cuts ever nearer to the best so far.
+_LEAST_REDUNDANCY = 1e-6
+
+
+class Move(NamedTuple):
+    gain: float  # In χ².
+    node: int
+    ends: Ints  # Those at the other place. Sums and surveys stay.
+
+
+def sighting_ends(problem: Problem) -> Ints:
+    """The landmarks' ends of pieces and lone sightings, by landmark, and then along each robot's path."""
+    is_free = (problem.of_kind(Kind.PIECE) | problem.of_kind(Kind.DOUBTFUL)) & (problem.anchor > 0)
+    ends = np.flatnonzero(is_free[problem.end_claim] & (problem.end_node >= problem.pose_count))
+    ends = ints(end for end in ends.tolist() if not problem.claims[problem.end_claim[end]].trusted)
+    return ends[np.lexsort((problem.anchor[problem.end_claim[ends]], problem.end_node[ends]))]
+
+
+def robots_of(problem: Problem, ends: Ints) -> Ints:
+    """A label for the robot of each."""
+    labels: dict[int, int] = {}
+    anchors = problem.anchor[problem.end_claim[ends]].tolist()
+    return ints(labels.setdefault(problem.keys.poses[node][0], len(labels)) for node in anchors)
+
+
+def likeliest_move(solution: Solution, scale: float) -> Move | None:
+    """If it fails the gate. That is wider where most tags score high, as real sensors' errors make them."""
+    problem, dim = solution.problem, solution.problem.group.dim
+    ends = sighting_ends(problem)
+    if not len(ends := ends[solution.inside[problem.end_claim[ends]]]):
+        return None
+    nodes, scores = _Pulls(solution, ends).rough_scores()
+    if len(nodes) >= FEWEST_TRACKS:
+        scale = max(scale, float(np.quantile(scores, 0.25)) / gate(dim, _USUAL))
+    order = np.argsort(-scores, kind="stable")[:_MOST_TESTED]
+    tested = nodes[order[scores[order] > scale * gate(dim, _WORTH_A_TEST)]].tolist()
+    best = max((best_move(solution, node) for node in tested), key=lambda move: move.gain, default=None)
+    return best if best and best.gain > scale * gate(dim, FALSE_ALARM) else None
+
+
+def best_move(solution: Solution, node: int) -> Move:
+    problem, ends = solution.problem, sighting_ends(solution.problem)
+    ends = ends[(problem.end_node[ends] == node) & solution.inside[problem.end_claim[ends]]]
+    step = Tester(solution).step
+    moves = (_Pulls(solution, some, step).move_of_the_later(node) for some in (ends, ends[::-1]))
+    return max(moves, key=lambda move: move.gain)
+
+
+class _Pulls:
+    """Some ends, of which each robot's for one landmark are consecutive."""
+
+    def __init__(self, solution: Solution, ends: Ints, step: Floats | None = None) -> None:
+        """`step` leads to the optimum of the solution's linear model."""
+        problem, dim = solution.problem, solution.problem.group.dim
+        self._solution, self._ends, self._dim = solution, ends, dim
+        claims, self._nodes = problem.end_claim[ends], problem.end_node[ends]
+        self._jacobian, residual = solution.whitened(claims)
+        residual = residual if step is None else residual + self._jacobian @ step
+        entries = self._jacobian.tocoo()
+        end = owners(starts_of(problem.claim_rows[claims]))[entries.row]
+        axis = entries.col - problem.group.dof * self._nodes[end]
+        is_own = (axis >= 0) & (axis < dim)
+        places = (dim * end + axis)[is_own], entries.row[is_own]
+        self._slopes = csr_array(
+            (entries.data[is_own], places), shape=(dim * len(ends), len(residual))
+        )  # Gᵀ.
+        self._forces = (self._slopes @ residual).reshape(-1, dim)
+        by_row = self._slopes.T @ np.tile(np.eye(dim), (len(ends), 1))
+        self._stiffness = (self._slopes @ by_row).reshape(-1, dim, dim)
+        self._votes = np.where(problem.of_kind(Kind.PIECE)[claims], VOUCHING, 1)
+        is_next = (np.diff(self._nodes) != 0) | (np.diff(robots_of(problem, ends)) != 0)
+        self._starts = np.flatnonzero(np.concatenate([[True], is_next, [True]]))  # Of each robot's.
+        is_summed = (solution.inside & problem.of_kind(Kind.SUM))[problem.end_claim] & ~problem.borrowed
+        self._is_summed: Bools = np.isin(self._nodes, problem.end_node[is_summed])
+
+    def rough_scores(self) -> tuple[Ints, Floats]:
+        """Each landmark, and the most that the start or end of one robot's gains while the poses stay."""
+        nodes, firsts, landmark = np.unique(self._nodes, return_index=True, return_inverse=True)
+        forces, stiffness = (np.insert(x.cumsum(0), 0, 0, axis=0) for x in (self._forces, self._stiffness))
+        whole, track = np.add.reduceat(self._stiffness, firsts)[landmark], owners(self._starts)
+        cuts, scores = np.arange(len(track)), np.zeros(len(nodes))
+        for first, stop in (self._starts[track], cuts + 1), (cuts, self._starts[track + 1]):
+            force, own = forces[stop] - forces[first], stiffness[stop] - stiffness[first]
+            gains = _gains(force, own, whole) + ~self._is_summed * _gains(force, whole - own, whole)
+            is_all = (stop - first == np.bincount(landmark)[landmark]) & ~self._is_summed
+            np.maximum.at(scores, landmark[~is_all], gains[~is_all])
+        return nodes, scores
+
+    def move_of_the_later(self, node: int) -> Move:
+        """All the ends are of that landmark. The robots take turns to choose their cuts."""
+        count, track = len(self._ends), owners(self._starts)
+        cuts, gain, strides = self._starts[1:].copy(), 0.0, 2 ** np.arange(count.bit_length())
+        for _ in range(_ROUNDS):
+            even = np.linspace(0, count, _EVEN_CUTS, dtype=np.int64)
+            inner, before = np.setdiff1d(cuts, self._starts)[:, None], cuts.copy()
+            near = (inner + np.concatenate([[0], strides, -strides])).clip(0, count)
+            knots = np.unique(np.concatenate([even, self._starts, near.ravel()]))
+            groups, firsts = self._grouped(knots), knots[:-1]
+            while True:  # Each turn makes the change of one cut that gains the most.
+                robots, tried = np.tile(track[firsts], 2), np.append(firsts, knots[1:])
+                limits = np.where(track[firsts] == robots[:, None], tried[:, None], cuts[track[firsts]])
+                gains = groups.gains(firsts >= limits, bool(self._is_summed[0]))
+                if not gains[best := gains.argmax()] > gain * (1 + _LEAST_REDUNDANCY):
+                    break
+                cuts[robots[best]], gain = tried[best], float(gains[best])
+            if (cuts == before).all():
+                break
+        return Move(gain, node, self._ends[np.arange(count) >= cuts[track]])
+
+    def _grouped(self, knots: Ints) -> "_Groups":
+        dim, count = self._dim, len(knots) - 1
+        rows = runs(dim * np.arange(count + 1), owners(knots))
+        coupling = (
+            csr_array((np.ones(len(rows)), (rows, np.arange(len(rows))))) @ self._slopes @ self._jacobian
+        )
+        forces, stiffness, votes = (
+            np.add.reduceat(x, knots[:-1]) for x in (self._forces, self._stiffness, self._votes)
+        )
+        yielded = self._solution.sigma.between(coupling, coupling).reshape(count, dim, count, dim)
+        return _Groups(forces, stiffness, yielded, votes)
+
+
+class _Groups(NamedTuple):
+    """Of consecutive ends."""
+
+    forces: Floats
+    stiffness: Floats  # Gᵀ G.
+    yielded: Floats  # Gᵀ J Σ Jᵀ G, between every two.
+    votes: Ints
+
+    def gains(self, moving: Bools, is_summed: bool) -> Floats:
+        """For each row of groups that move together. Each place needs a track to vouch for it."""
+        own = np.tensordot(moving, self.stiffness, 1)
+        held = own - np.einsum("nigj,ng->nij", np.tensordot(moving, self.yielded, 1), moving)
+        is_vouched = (moving @ self.votes >= VOUCHING) & (is_summed | (~moving @ self.votes >= VOUCHING))
+        return np.where(is_vouched, _gains(moving @ self.forces, held, own), 0.0)
+
+
+def _gains(forces: Floats, held: Floats, whole: Floats) -> Floats:
+    """fᵀ M⁻¹ f, where M is what is `held` of a `whole` stiffness, and may be all rounding."""
+    ridges = (_LEAST_REDUNDANCY * np.einsum("nii->n", whole) + 1e-30)[:, None, None] * np.eye(forces.shape[1])
+    return np.nan_to_num(
+        np.einsum("ni,ni->n", forces, regular.solve(held + ridges, forces[..., None])[..., 0])
+    )
