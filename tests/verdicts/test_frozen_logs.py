@@ -9,7 +9,7 @@ import msgspec
 from driftmap.model.measurements import Measurement, Odometry
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_calibration import converged
-from tests.open_bugs import open_bug, open_bug_with_control
+from tests.open_bugs import open_bug, open_bug_with_control, with_control
 from tests.verdicts.told import MISSED, REJECTED, worst_sigmas
 
 
@@ -41,7 +41,7 @@ def test_closures_show_that_odometry_states_far_too_little_noise(trigger):
     assert worst_sigmas(poses, case["poses"]) < 6, MISSED
 
 
-@open_bug_with_control(REJECTED, "the step is only 1.3 sigma off, but looks like a leap")
+@with_control
 def test_a_true_step_after_a_turn_on_the_spot_is_kept(trigger):
     """A robot with a forward camera drives on at 4 m/s, or in the control at 1 m/s."""
     table = settled(frozen("sudden_start")["logs" if trigger else "slow_logs"])

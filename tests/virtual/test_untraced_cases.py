@@ -1,4 +1,4 @@
-"""Frozen schedules that the fault search found to break a promise, for reasons that nobody has traced."""
+"""Frozen schedules that the fault search found to break a promise. Those that still do are marked."""
 
 import pytest
 
@@ -9,10 +9,8 @@ MISSED = "error_bars", r"robot \d's 95% ellipses hold"
 INFLATED = "converges", r"robot \d inflates its poses' error bars"
 OPEN = {
     8700479: open_violation(*MISSED, "with a moved tag, ellipses miss by up to 23 sigma"),
-    1010: open_violation("converges", r"robot 0 keeps \d false odometry", "odometry stands still in a turn"),
     9920025: open_violation("converges", r"robot \d lacks its own closure", "two old disks and a death"),
     9103758: open_violation(*MISSED, "a miss by 3 sigma in a small map, which may be an unlucky draw"),
-    8700527: open_violation(*INFLATED, "with slips, poses are 10 times too wide"),
     8700027: open_violation(*INFLATED, "with tags glimpsed from afar, poses are 1.37 times too wide"),
     8700153: open_violation(
         "cut_off", ".* gives a peer_age_s", "clock jumps and lost notes add 20 s to an age"
@@ -23,7 +21,8 @@ SLOW = {9920025, 9103758, 8700527, 8700027}
 
 def marked(case):
     seed = case.world.seed
-    return pytest.param(case, marks=[OPEN[seed], *[pytest.mark.long] * (seed in SLOW)], id=str(seed))
+    marks = [OPEN[seed]] if seed in OPEN else []
+    return pytest.param(case, marks=marks + [pytest.mark.long] * (seed in SLOW), id=str(seed))
 
 
 @pytest.mark.parametrize("case", [*map(marked, cases_in("untraced_cases.json"))])

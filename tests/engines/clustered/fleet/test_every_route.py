@@ -171,7 +171,6 @@ def test_so_they_are_if_one_of_few_sightings_shows_it_and_is_rejected():
             assert abs(pose.mean[0] - pose.t) < 5 * pose.covariance[0][0] ** 0.5, pose.id
 
 
-@open_bug("the truth is missed", "journal/bugs/bug-untested-steps-of-a-spin.md")
 def test_and_whichever_few_sightings_there_are():
     rng = np.random.default_rng(4)
     log = [m for m in drive(2, 280, spacing_m=6) if isinstance(m, Odometry) or rng.random() < 0.03]

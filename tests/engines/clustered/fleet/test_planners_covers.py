@@ -49,7 +49,6 @@ def test_the_newest_pose_covers_own_closures_that_refute_it():
     assert abs(pose.mean[0] - 0.05 * 199) < 5 * pose.covariance[0][0] ** 0.5
 
 
-@open_bug("edges-of-a-spin")
 def test_relative_covers_the_edges_of_a_spin():
     table = Table({0: renumbered([PRIOR, *spun(drive(2, 500), 390, 10, 1.0)])}).rest()
     for pose in range(388, 405):
@@ -57,7 +56,6 @@ def test_relative_covers_the_edges_of_a_spin():
         assert abs(told["mean"][0] - 0.15) < 6 * told["covariance"][0][0] ** 0.5
 
 
-@open_bug("spin-among-slow-sightings")
 def test_a_spin_is_covered_at_one_look_a_second():
     log = [m for m in drive(2, 500) if not (isinstance(m, Sighting) and m.pose % 20)]
     poses = Table({0: renumbered([PRIOR, *spun(log, 360, 40, 2.0)])}).rest().engine(0).poses(0, 499, 1)

@@ -105,6 +105,7 @@ class Store:
         self._runs = [block.start for block in blocks if block.opens]
         self.calibrations: dict[int, Any] = {}  # What `calibrating` has worked out, by block.
         self._seconds: dict[int, float] = {}
+        self.slips: dict[int, Any] = {}  # What `answers.slipping` has worked out, by block.
 
     @property
     def newest(self) -> int:

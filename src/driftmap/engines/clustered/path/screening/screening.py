@@ -20,6 +20,7 @@ from driftmap.engines.clustered.chain.sensitivity import Sensitivity
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path.issued import NONE
 from driftmap.engines.clustered.path.screening.outages import outage, released
+from driftmap.engines.clustered.path.screening.stands import runs_in, standing
 from driftmap.gaussian import regular
 from driftmap.gaussian.calibration import LAG, WHEELS, likely_errors
 from driftmap.gaussian.gate import gate
@@ -189,7 +190,7 @@ def most_by_tags(fit: Fit) -> float:
 
 def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
     """Only the measurements that are open can be blamed."""
-    chain, open_sightings = _cartesian(chain), open_sightings & ~chain.sightings.trusted
+    chain, open_sightings = as_positions(chain), open_sightings & ~chain.sightings.trusted
     false, is_calibrated = NONE, False
     while True:
         fit, misfit, _ = _fitted(chain)
@@ -253,7 +254,21 @@ def _by_stretch(fit: Fit, open_steps: Bools, misfit: float, least: float) -> tup
     inner = chain.part(first + 1, last)
     is_sound_within = last - first > _FEW_RIVALS and spanned(inner).all() and is_quiet(_fitted(inner)[0])
     is_tag = not found.credit and len(_restless(fit, least))
-    return (np.inf, NONE) if is_sound_within or is_tag else (found.misfit, found.places)
+    if is_sound_within or is_tag:
+        return np.inf, NONE
+    return found.misfit, _with_its_stand(chain, open_steps, first, last)
+
+
+def _with_its_stand(chain: Chain, open_steps: Bools, first: int, last: int) -> Ints:
+    """Those false steps, and as much of a stand that they begin or end in as only one tag spans.
+
+    That tag would look the same if the robot had turned about it, so it can't say when odometry died.
+    """
+    stands = standing(chain)
+    is_unconfirmed = stands & open_steps & (spanning(chain) == 1)
+    is_unconfirmed[[first, last]] = stands[[first, last]]
+    ends = [(a, b - 1) for a, b in runs_in(is_unconfirmed) if a <= last and first < b]
+    return np.arange(np.min(ends, initial=first), np.max(ends, initial=last) + 1, dtype=np.int64)
 
 
 def _calibrated(fit: Fit, least: float) -> Chain | None:
@@ -409,7 +424,7 @@ def _parted(chain: Chain, row: int) -> tuple[float, int, float]:
     return misfit, int(chain.seen_from[row]), scale
 
 
-def _cartesian(chain: Chain) -> Chain:
+def as_positions(chain: Chain) -> Chain:
     """Its sharp sightings as positions, with which a fit finds its way from far off."""
     group, seen = chain.group, chain.sightings
     values, roots = seen.values.copy(), seen.roots.copy()

@@ -1,0 +1,30 @@
+"""Where wheels spin or stick among tags, every answer covers the truth, at any rate of the sensors."""
+
+from dataclasses import replace
+
+import pytest
+
+from driftmap.model.measurements import Sighting
+from tests.engines.clustered.fleet.table import Table
+from tests.verdicts.slipping import Slip, misses
+from tests.verdicts.told import MISSED
+
+QUICK = 6, 25, 27, 32, 54, 60, 65, 92
+
+
+@pytest.mark.parametrize(
+    "seed", [*QUICK, *(pytest.param(x, marks=pytest.mark.long) for x in range(100, 170))]
+)
+def test_every_answer_covers_a_slip(seed):
+    found, _ = misses(Slip.drawn(seed))
+    assert max(found.values()) < 6, f"{MISSED}: {found}"
+
+
+@pytest.mark.parametrize("seed", [6, 54])
+def test_a_false_range_between_true_ones_is_no_slip(seed):
+    logs = replace(Slip.drawn(seed), fault="none").mine().logs()
+    track = [m for m in logs[0] if isinstance(m, Sighting) and m.landmark == 2]
+    track[len(track) // 2].value[0] += 1.0
+    table = Table(logs).rest()
+    assert len(table.snapshot(0).evidence.rejected) == 1
+    assert table.engine(0).poses(0, 10**6, 1).covariances[:, 0, 0].max() < 0.06**2
