@@ -5,7 +5,6 @@ import pytest
 
 from driftmap.gaussian.factor import MINE, Kind
 from driftmap.geometry import GROUPS
-from tests.open_bugs import open_bug
 from tests.outliers import worlds
 from tests.outliers.stories import Graph, Laps, belief_of, survey
 from tests.outliers.test_stands import edge
@@ -29,6 +28,9 @@ from tests.outliers.test_stands import edge
         (2, 7257, ["prior"]),
         (3, 11159, ["survey"]),
         (3, 12237, ["prior"]),
+        (2, 50046, ["survey"]),
+        (2, 50286, ["survey"]),
+        (2, 50422, ["survey"]),
     ],
 )
 def test_error_bars_cover_the_truth_where_a_true_claim_is_rejected(dim, seed, mistakes):
@@ -63,11 +65,16 @@ def test_error_bars_cover_a_false_survey_that_beats_a_short_run(dim, seed):
     assert worlds.worst_sigmas(belief_of(GROUPS[dim], claims), tags) < 6
 
 
-@open_bug("the truth is missed", "the cover of its conflict is too short")
 @pytest.mark.parametrize(("seed", "mistake"), [(12019, "prior"), (7026, "survey")])
 def test_error_bars_cover_a_rival_that_swings_a_path_far_round(seed, mistake):
     claims, _, tags = worlds.world(GROUPS[2], seed, [mistake])
     assert worlds.worst_sigmas(belief_of(GROUPS[2], claims), tags) < 6, "the truth is missed"
+
+
+@pytest.mark.parametrize(("seed", "mistake"), [(50124, "survey"), (50174, "prior")])
+def test_error_bars_cover_a_false_anchor_that_only_strains_a_doubtful_step(seed, mistake):
+    claims, _, tags = worlds.world(GROUPS[3], seed, [mistake])
+    assert worlds.worst_sigmas(belief_of(GROUPS[3], claims), tags) < 6
 
 
 def assert_protected(group, seed, mistakes):

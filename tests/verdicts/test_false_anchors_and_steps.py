@@ -7,7 +7,7 @@ import pytest
 
 from driftmap.geometry import GROUPS
 from driftmap.robot.queries import JointQuery
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug, open_bug_with_control
 from tests.outliers import worlds
 from tests.outliers.stories import belief_of
 from tests.verdicts.mines import (
@@ -30,10 +30,9 @@ def towards(radians):
     return np.array([np.cos(radians), np.sin(radians)])
 
 
-@open_bug_with_control(MISSED, "a survey of a tag that only lone sightings hold is never tested")
-def test_a_rough_camera_refutes_a_false_survey(trigger):
+def test_a_rough_camera_refutes_a_false_survey():
     mine = Mine(0, 24).hang_tags(4)
-    camera = Camera(0.3, 0.05, every=4) if trigger else Camera(0.1, 0.02, every=4)
+    camera = Camera(0.3, 0.05, every=4)
     for robot in 0, 1:
         mine.drive(robot, there_and_back(24, 1.5), camera, start_m=24 * robot)
     for tag in 0, 1, 3, 6:
@@ -42,12 +41,11 @@ def test_a_rough_camera_refutes_a_false_survey(trigger):
     played(mine).require_covered()
 
 
-@open_bug_with_control(MISSED, "a survey of a tag that only lone sightings hold is never tested")
-def test_a_hundred_ranges_refute_a_false_survey(trigger):
+def test_a_hundred_ranges_refute_a_false_survey():
     mine = Mine(1, 60, bend=0.06).hang_tags(10, wall_m=2.5)
     for tag in range(len(mine.tags)):
         mine.survey(tag, 0.01, off_m=0.4 * (tag == 3) * towards(1))
-    camera = Camera(0.1, UNMEASURED if trigger else 0.01, reach_m=20, every=10)
+    camera = Camera(0.1, UNMEASURED, reach_m=20, every=10)
     for robot in 0, 1:
         mine.drive(robot, [go(60, 1.2)], camera, start_m=60 * robot, left_m=0.4 * robot)
     played(mine).require_covered()
@@ -99,10 +97,12 @@ def test_time_stamps_as_pose_ids_change_no_verdict(trigger):
     played(mine).require_narrow()
 
 
-@open_bug_with_control(MISSED, "true claims lose to them, and no conflict is listed")
-@pytest.mark.parametrize("seed", [59, 77])
-def test_two_false_surveys_that_beat_true_claims_are_covered(seed, trigger):
-    claims, _, tags = worlds.world(GROUPS[2], seed, ["survey", "survey"] if trigger else [])
+@pytest.mark.parametrize(
+    "seed",
+    [pytest.param(59, marks=open_bug(MISSED, "by chance they agree with a third, against one prior")), 77],
+)
+def test_two_false_surveys_that_beat_true_claims_are_covered(seed):
+    claims, _, tags = worlds.world(GROUPS[2], seed, ["survey", "survey"])
     assert worlds.worst_sigmas(belief_of(GROUPS[2], claims), tags) < 6, MISSED
 
 

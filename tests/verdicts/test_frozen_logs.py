@@ -21,12 +21,9 @@ def settled(logs):
     return Table(dict(enumerate(msgspec.convert(logs, list[list[Measurement]])))).rest()
 
 
-@open_bug_with_control(MISSED, "the survey is barred, and no tie is kept")
-def test_a_false_prior_against_a_glimpsed_survey_is_covered(trigger):
+def test_a_false_prior_against_a_glimpsed_survey_is_covered():
     """The prior is 1 m off. Its one witness is the survey of a tag that is sighted twice."""
     case = frozen("glimpsed_survey")
-    if not trigger:
-        case["logs"][0][0]["value"] = case["true_start"]
     tags = {int(tag): place for tag, place in case["tags"].items()}
     assert worst_sigmas(settled(case["logs"]).snapshot(0).landmarks, tags) < 5, MISSED
 

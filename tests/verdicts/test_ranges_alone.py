@@ -2,7 +2,7 @@
 
 from tests.open_bugs import open_bug_with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, go
-from tests.verdicts.told import DISPUTED, MISSED, played
+from tests.verdicts.told import MISSED, played
 
 
 def pass_each_other(mine, robots, reach_m):
@@ -19,14 +19,13 @@ def test_two_robots_with_ranges_alone_cover_the_mirror_image(trigger):
     assert worst < 6, f"{MISSED} by {worst:.1f} sigma"
 
 
-@open_bug_with_control(DISPUTED, "with no bearing, any five rejected ranges agree on a second place")
-def test_ranges_that_are_too_long_dispute_no_surveyed_beacon(trigger):
+def test_ranges_that_are_too_long_dispute_no_surveyed_beacon():
     mine = Mine(1, 60, bend=0.06).hang_tags(10, wall_m=2.5)
     for tag in range(len(mine.tags)):
         mine.survey(tag, 0.01)
     pass_each_other(mine, [0, 1], reach_m=20)
     for sighting in mine.of_kind("sighting"):
-        if trigger and mine.rng.random() < 0.05:
+        if mine.rng.random() < 0.05:
             sighting["value"][0] += mine.rng.uniform(1, 5)
             sighting["false"] = True
     told = played(mine)

@@ -22,7 +22,7 @@ ANYWHERE = 1e10  # Metres or radians. No measurement may state so large a sigma.
 MOST_RIVALS, MOST_STRAINED = 8, 32
 NO_EFFECT = 1e-6  # In sigmas of one claim, for a sigma of another.
 _ALONE = 0.999  # Of the hold on an axis.
-_FULL_SWING_RAD = 2.0  # As a twist, it moves a point as far as any turn does.
+FULL_SWING_RAD = 2.0  # As a twist, it moves a point as far as any turn does.
 _LONGEST_LEVER_M = 1e5  # A move with less turn in it is a shift, and has no bound.
 
 
@@ -49,8 +49,13 @@ class OtherAnswers:
         frames: Ints,
         sides: Iterable[tuple[Ints, Ints]],
         doubted: Iterable[Strained],
+        solved: Iterable[Floats] = (),
     ) -> None:
-        """`sides` are the claims that are kept, and their rivals. A strained piece would simply go."""
+        """`sides` are the claims that are kept, and their rivals. A strained piece would simply go.
+
+        `solved` has the moves of rivals that have had a solve of their own.
+        """
+        self._solved = [*solved]
         self._sigma, self._group, self._forces = solution.sigma, solution.problem.group, []
         self._adrift = np.isin(
             frames, frames[solution.loose]
@@ -87,17 +92,20 @@ class OtherAnswers:
         renumbered = csc_array(at, shape=(len(solution.values) * dof, len(slots)))
         other._sigma, other._adrift = solution.sigma, np.zeros(len(solution.values), dtype=bool)
         other._forces = [(renumbered @ held, gives) for held, gives in self._forces]
+        other._solved = [renumbered @ moves for moves in self._solved]
         return other
 
     def joined(self, other: "OtherAnswers | None") -> "OtherAnswers":
         """With those of more conflicts in the same solution."""
         both = copy.copy(self)
         both._forces = self._forces + (other._forces if other else [])
+        both._solved = self._solved + (other._solved if other else [])
         return both
 
     def moves(self) -> Iterator[Floats]:
         """By conflict: a column for each rival, with a row for each slot."""
-        return (self._sigma.times(held @ gives) for held, gives in self._forces)
+        yield from (self._sigma.times(held @ gives) for held, gives in self._forces)
+        yield from self._solved
 
     def farthest(self, nodes: int) -> Floats:
         """By node: the farthest that it would move, and turn."""
@@ -129,21 +137,6 @@ def yielding(state: State, kept: Ints, rivals: Ints) -> Strained:
     return Strained(claims[kept], _give(jacobian @ response, residual)[None])
 
 
-def swinging(solution: Solution, anchor: int, span_m: float) -> Strained:
-    """That anchor, giving way by so much or by a full swing, on each axis that it holds nearly alone.
-
-    Its rivals are in a local frame, so they don't say which way its part would go.
-    """
-    problem, held = solution.problem, solution.whitened(np.array([anchor]))[0]
-    response, dim = solution.sigma.times(held.T.toarray(order="C")), problem.group.dim
-    shares, axes = np.linalg.eigh(held @ response)
-    axes = axes[:, shares >= min(shares[-1], _ALONE)]
-    own = response.reshape(len(solution.values), -1, len(axes))[problem.end_node[problem.end_start[anchor]]]
-    moves_m, turns_rad = (np.linalg.norm(x, axis=0) for x in np.split(own @ axes, [dim]))
-    sizes = np.maximum(moves_m / span_m, turns_rad / _FULL_SWING_RAD)
-    return Strained(np.full(len(sizes), anchor), (axes / sizes).T)
-
-
 def _swings(solution: Solution, held: csc_array, response: Floats, rivals: Ints) -> Iterator[Floats]:
     """Where the kept claims alone hold a part: the gives that turn it as its rivals can't tell."""
     group, count = solution.problem.group, solution.problem.pose_count
@@ -154,7 +147,7 @@ def _swings(solution: Solution, held: csc_array, response: Floats, rivals: Ints)
             turns = (response @ free).reshape(-1, group.dof)[:count, group.dim :]
             turn_rad = np.linalg.norm(turns, axis=1).max()
             if turn_rad * _LONGEST_LEVER_M > np.abs(response @ free).max():
-                yield free * _FULL_SWING_RAD / turn_rad
+                yield free * FULL_SWING_RAD / turn_rad
 
 
 def _spread(count: int, most: int) -> Ints:

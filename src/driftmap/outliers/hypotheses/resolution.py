@@ -29,7 +29,7 @@ from driftmap.outliers.hypotheses.conflicts import Conflict
 from driftmap.outliers.hypotheses.strays import strays
 from driftmap.outliers.structure import lending
 from driftmap.outliers.structure.ends import ASSUMED_SIGMA_M, TRUSTED_INFORMATION
-from driftmap.outliers.structure.trilateration import spread
+from driftmap.outliers.structure.trilateration import agreed_spot, is_rough, spread
 
 # Two holders that were never tested against each other mean one place if so near.
 NEAR_SIGMAS, NEAR_M = 6.0, 0.3
@@ -267,7 +267,15 @@ class Resolution:
     def _spots(self, seen: Ints, frame: int) -> Iterator[Place]:
         """Where enough of those sightings agree, the most first."""
         ends = self.growth.backbone.ends
-        while len(seen) >= DISPUTING and frame != NOWHERE:
+        if frame == NOWHERE:
+            return
+        is_arc = self.given.polar[self.claim[seen]] & is_rough(ends, seen)
+        if is_arc.sum() >= DISPUTING:
+            spot, own = agreed_spot(ends, seen[is_arc], self.values)
+            if len(own) >= DISPUTING:
+                yield Place(frame, spot, NEAR_M, set(), singles=own.tolist())
+        seen = seen[~is_arc]
+        while len(seen) >= DISPUTING:
             points, reach_m = ends.points(seen, self.values), NEAR_SIGMAS / 2 * ends.sigma_m[seen]
             are_near = cdist(points[spread(np.arange(len(seen)), _MOST_TRIED)], points) < reach_m
             spot = np.median(points[are_near[are_near.sum(axis=1).argmax()]], axis=0)

@@ -118,8 +118,12 @@ class Backbone:
 
     @cached_property
     def stiffness(self) -> Floats:
-        """By candidate: the most that its whitened residual changes for a move of one metre or radian."""
-        numbers, claims = self.problem.numbers, self.candidates.claim
+        """By candidate."""
+        return self.stiffness_of(self.candidates.claim)
+
+    def stiffness_of(self, claims: Ints) -> Floats:
+        """The most that each one's whitened residual changes for a move of one metre or radian."""
+        numbers = self.problem.numbers
         owner = owners(starts_of(np.diff(numbers.root_start)[claims]))
         return np.sqrt(np.bincount(owner, numbers.root[runs(numbers.root_start, claims)] ** 2, len(claims)))
 
@@ -184,7 +188,8 @@ def build(
 ) -> Backbone:
     """Without the barred claims. See also `hang` and `tracks_of`.
 
-    Each suspect end is a track by itself, unless it is `moved` to that of another end.
+    Each suspect end is a track by itself, unless it is `moved` to that of another end. A suspect sighting or
+    survey is a candidate, though it would otherwise give its landmark a track.
     """
     problem, claim, node = ends.problem, ends.problem.end_claim, ends.problem.end_node
     holders = (problem.of_kind(Kind.PIECE) | problem.of_kind(Kind.SUM)) & ~barred
@@ -223,7 +228,7 @@ def build(
     )
     pairs = ints([end for pair in moved.items() for end in pair]).reshape(-1, 2)
     same = forest.joined(same, *pairs[np.equal(*body[ends.anchor[pairs]].T) & held[pairs].all(axis=1)].T)
-    tracks, leaders = tracks_of(ends, body, seen, same, hung, singles[ends.is_point[singles]], hubs)
+    tracks, leaders = tracks_of(ends, body, seen, same, hung, singles[ends.is_point[singles]], hubs, suspects)
     leaders, spots = trilaterated(ends, leaders, singles, tracks.end_node, tracks.body, poses)
     untested = holders | hung.claims | problem.of_kind(Kind.AMENDMENT)
     untested[ends.void_steps] = False

@@ -65,12 +65,12 @@ class Tracks:
 
 
 def tracks_of(
-    ends: Ends, body: Ints, seen: Ints, same: Ints, hung: Hung, singles: Ints, hubs: Ints
+    ends: Ends, body: Ints, seen: Ints, same: Ints, hung: Hung, singles: Ints, hubs: Ints, deposed: Ints
 ) -> tuple[Tracks, Ints]:
     """`same` labels the `seen` ends by track; `singles` are the ends of sightings and surveys.
 
     The tracks of the ends `hubs` count as the best. Also returns those singles that give a track to a
-    landmark with none.
+    landmark with none, which are its *leaders*. The `deposed` ends lead only where no other can.
     """
     problem, count, end_node = ends.problem, len(body), ends.problem.end_node.copy()
     members = seen[same[seen] == seen]
@@ -98,9 +98,8 @@ def tracks_of(
     end_node[hung.ends[rigid]] = end_node[hung.meant[rigid]]
     orphans = singles[body[end_node[singles]] == NOWHERE]
     doubted = problem.of_kind(Kind.DOUBTFUL)[problem.end_claim[orphans]]
-    leaders = orphans[
-        forest.firsts(end_node[orphans], doubted, ends.anchor[orphans] != 0, ends.sigma_m[orphans])
-    ]
+    order = doubted, np.isin(orphans, deposed), ends.anchor[orphans] != 0, ends.sigma_m[orphans]
+    leaders = orphans[forest.firsts(end_node[orphans], *order)]
     body[end_node[leaders]] = body[ends.anchor[leaders]]
     partner = np.where(partner == node[extra], landmark[extra], partner)
     meant = dict(_taken_from(problem, seen))

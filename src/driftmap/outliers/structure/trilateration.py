@@ -59,9 +59,7 @@ def trilaterated(
     spots = []
     for track in (seen[alike] for alike in batches(node[seen]) if len(alike) > group.dim):
         some = spread(track, _MOST_SIGHTINGS)
-        factors = (problem.claims[claim].factor for claim in problem.end_claim[some].tolist())
-        roots = np.array([factor.root for factor in factors if factor])
-        points, misfits = _best(group, poses[ends.anchor[some]], problem.end_value[some, : group.dim], roots)
+        points, misfits = _searched(ends, some, poses)
         if len(points) > 1 and len(theirs := others[node[others] == node[track[0]]]):
             anchors = ends.anchor[theirs := spread(theirs, _MOST_SIGHTINGS)]
             views = group.compose(np.array([mine_from[x] for x in body[anchors].tolist()]), poses[anchors])
@@ -77,6 +75,24 @@ def trilaterated(
                 spots.append(Spots(end, group.to_local(poses[ends.anchor[end]], points)))
     held = np.concatenate(holding)
     return np.append(leaders[~np.isin(node[leaders], node[held])], held), spots
+
+
+def agreed_spot(ends: Ends, seen: Ints, poses: Floats) -> tuple[Floats, Ints]:
+    """The place that fits those rough sightings best, and some that agree on it, if most do.
+
+    Any few arcs cross somewhere, so as many as it takes to fix a point don't count.
+    """
+    dim, some = ends.problem.group.dim, spread(seen, _MOST_SIGHTINGS)
+    points, misfits = _searched(ends, some, poses)
+    agreeing = some[misfits < gate(dim, 0.05)]
+    return points[0], agreeing[dim:] if 2 * len(agreeing[dim:]) > len(some[dim:]) else some[:0]
+
+
+def _searched(ends: Ends, seen: Ints, poses: Floats) -> tuple[Floats, Floats]:
+    problem, group = ends.problem, ends.problem.group
+    factors = (problem.claims[claim].factor for claim in problem.end_claim[seen].tolist())
+    roots = np.array([factor.root for factor in factors if factor])
+    return _best(group, poses[ends.anchor[seen]], problem.end_value[seen, : group.dim], roots)
 
 
 def _by_fit(ends: Ends, seen: Ints, poses: Floats, points: Floats) -> Floats:

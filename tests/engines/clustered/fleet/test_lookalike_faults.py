@@ -24,7 +24,6 @@ def test_a_rough_floor_widens_nothing_where_tags_are_seen_only_from_nearby():
         assert verdict.held, verdict.detail
 
 
-@open_bug("the truth is missed", "a tag is 259 sigma off, within protection_m")
 def test_error_bars_cover_a_false_survey_that_beats_a_true_claim_beside_a_disputed_tag():
     claims, _, tags = worlds.world(GROUPS[2], 31174, ["survey"])
     assert worlds.worst_sigmas(belief_of(GROUPS[2], claims), tags) < 6, "the truth is missed"

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from driftmap.engines.clustered.contract import Cover, Subject
+from driftmap.engines.clustered.wire.pieces import with_steps_counted
 from driftmap.gaussian.factor import Claim, Factor, Kind, PoseKey
 from driftmap.gaussian.table import Table
 from driftmap.geometry import Group
@@ -69,6 +70,7 @@ def read(group: Group, record: Record) -> tuple[Cover, list[Claim]]:
     misfit, redundancy, trusted = body.noise
     for factor in (each.factor(group) for each in body.factors):
         piece = Claim((*name, 0), Kind.PIECE, factor, misfit=misfit, redundancy=redundancy, trusted=trusted)
+        piece = with_steps_counted(group, piece, Cover(ranges, rejected))
         claims.append(Claim((*name, 1), Kind.CONDITIONAL, factor) if claims else piece)
     if body.rows:
         claims.append(pull((*name, 2), body.rows, _floats(body.vector)))

@@ -117,6 +117,7 @@ def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> 
     newest_s = taken_s if has_factor and len(ranges) else -np.inf  # A factor may only bring a pose.
     cover = Cover(seq + ranges.cumsum().reshape(-1, 2), seq + rejected.cumsum(), newest_s)
     claim = _claim(group, owner, first, last, columns, calibration, slopes, shakes) if has_factor else None
+    claim = claim and with_steps_counted(group, claim, cover)
     measured = singles.read(group, columns[_FACTOR_COLUMNS * has_factor :], seq, first)
     unsure = (first - int(head[4]) + 1, first - 1) if len(head) > 4 else None
     said = [Statement(claim, cover, unsure=unsure)] * bool(claim or len(ranges)) + [
@@ -125,6 +126,13 @@ def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> 
     said = [_going_on(statement, first) for statement in said] if flags & 4 else said
     ties = tuple((first + pose, seq + step) for pose, step in ticks[1:].reshape(-1, 2).tolist())
     return [replace(statement, ties=ties) for statement in said] if ties else said
+
+
+def with_steps_counted(group: Group, piece: Claim, cover: Cover) -> Claim:
+    """Its measurements in use, less the sightings, which its landmarks and its redundancy count."""
+    assert piece.factor
+    used = int((np.diff(cover.ranges) + 1).sum()) - len(cover.rejected)
+    return replace(piece, steps=max(used - len(piece.factor.landmarks) - piece.redundancy // group.dim, 1))
 
 
 def _going_on(said: Statement, first: int) -> Statement:
