@@ -76,6 +76,11 @@ def test_two_true_surveys_that_agree_win_against_wheels_that_slip_unseen(fault, 
     assert faults(with_surveys_beyond(2, fault, dim)) == []
 
 
+def holds(table, factor):
+    answers = [replace(x, body=widened(x.body, factor)) for x in ask_all(table)]
+    return promises.converged_in(review(Auditor(table.logs.get), answers, table.acknowledged, None)).held
+
+
 @pytest.mark.parametrize(
     ("survey", "axis", "off_m", "excused"),
     [(-1, 0, 3.0, True), (-1, 1, 3.0, True), (-1, 1, 50.0, False), (-3, 0, 3.0, False)],
@@ -86,13 +91,17 @@ def test_a_false_survey_excuses_wide_error_bars_only_if_a_slip_would_have_the_sa
 ):
     (ride := with_surveys_beyond(1, "none")).logs[0][survey].value[axis] += off_m
     table = ride.table().rest()
-
-    def holds(factor):
-        answers = [replace(x, body=widened(x.body, factor)) for x in ask_all(table)]
-        return promises.converged_in(review(Auditor(table.logs.get), answers, table.acknowledged, None)).held
-
     assert bool(table.status(0).conflicts) is excused
-    assert [holds(1.0), holds(100.0 if excused else 2.0)] == [True, False]
+    assert [holds(table, 1.0), holds(table, 100.0 if excused else 2.0)] == [True, False]
+
+
+@pytest.mark.parametrize(("off", "excused"), [((0, 0, 0.1), True), ((0, 90, 0.1), False)])
+def test_so_does_a_false_prior_only_if_a_turn_in_the_stretch_would(off, excused):
+    ride = Ride("none", blind=10, beyond="prior")
+    ride.logs[0][-1].value[:] = np.add(ride.logs[0][-1].value, off).tolist()
+    table = ride.table().rest()
+    assert bool(table.status(0).conflicts) is excused
+    assert [holds(table, 1.0), holds(table, 100.0 if excused else 2.0)] == [True, False]
 
 
 def test_a_leap_after_the_last_sighting_excuses_only_the_poses_beyond_it_and_only_its_size():

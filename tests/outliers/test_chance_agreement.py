@@ -6,7 +6,6 @@ import pytest
 from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.geometry import GROUPS
 from tests.gaussian.synthetic import measured, sighted
-from tests.open_bugs import open_bug
 from tests.outliers.stories import belief_of
 from tests.outliers.worlds import worst_sigmas
 
@@ -76,7 +75,6 @@ def test_scattered_false_sightings_cost_no_prior_or_survey_and_join_no_frames(gr
     assert [belief.frame_of((robot, 0)) for robot in range(6)] == [MINE] * 3 + [(3, 0), (4, 0), (5, 0)]
 
 
-@open_bug("true claims are rejected", "the frames are joined, and both surveys go")
 def test_two_false_sightings_that_agree_join_no_local_frames_against_their_surveys():
     true, belief = scattered(GROUP, 32, 30)
     assert not belief.rejected & true, "true claims are rejected"

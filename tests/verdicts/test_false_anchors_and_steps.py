@@ -21,7 +21,6 @@ from tests.verdicts.mines import (
 )
 from tests.verdicts.told import (
     MISSED,
-    TOO_WIDE,
     played,
 )
 
@@ -51,11 +50,9 @@ def test_a_hundred_ranges_refute_a_false_survey():
     played(mine).require_covered()
 
 
-@open_bug_with_control(MISSED, "the true prior goes, and no conflict is listed")
-def test_a_heading_glitch_against_a_true_prior_is_covered(trigger):
-    """The control's step jumps sideways instead."""
+@pytest.mark.parametrize("glitch", [(0, 0, 0.3), (0, 0, -2.0), (0, 2.0, 0)])
+def test_a_heading_glitch_against_a_true_prior_is_covered(glitch):
     mine = Mine(1, 100, bend=0.02).hang_tags(last_m=20).hang_tags(first_m=70)
-    glitch = np.array([0, 0, 0.3] if trigger else [0, 2.0, 0])
     wheels = Wheels(slip=lambda t, step: step + glitch if abs(t - 24) < 0.01 else None)
     mine.drive(0, [go(100, 2)], wheels, hz=10)
     for tag in range(len(mine.tags))[-5::2]:
@@ -63,16 +60,23 @@ def test_a_heading_glitch_against_a_true_prior_is_covered(trigger):
     played(mine).require_covered()
 
 
-@open_bug_with_control(MISSED, "the path bends until each of them passes")
-def test_a_run_of_false_fixes_is_rejected_or_covered(trigger):
-    """In the control only the last is false."""
+@pytest.mark.parametrize(
+    ("every", "false", "off_m"),
+    [(10, range(330, 400), 0.3), (10, range(100, 200), 0.25), (4, range(250, 400), 0.1), (4, range(0), 0.0)],
+    ids=["at the end", "in the middle", "each within its gate", "none"],
+)
+def test_a_run_of_false_fixes_is_rejected_or_covered(every, false, off_m):
     mine = Mine(2, 60).hang_tags()
     mine.drive(0, [go(60, 1)], Camera(every=2), hz=10)
-    for pose in range(10, 400, 10):
+    for pose in range(10, 400, every):
         fix = mine.prior(0, pose, 0.03, 0.02)
-        if pose >= (330 if trigger else 390):
-            fix["value"][1] += 0.3
-    played(mine).require_covered()
+        fix["false"] = pose in false
+        fix["value"][1] += off_m * fix["false"]
+    told = played(mine)
+    told.require_covered()
+    told.require_kept("pose_prior")
+    if off_m != 0.1:
+        told.require_narrow()
 
 
 @open_bug_with_control(MISSED, "only the steps between two looks are rejected")
@@ -83,17 +87,15 @@ def test_stuck_wheels_are_covered_at_one_look_a_second(trigger):
     played(mine).require_covered()
 
 
-@open_bug_with_control(TOO_WIDE, "steps are counted by the difference of their ids")
-def test_time_stamps_as_pose_ids_change_no_verdict(trigger):
+def test_time_stamps_as_pose_ids_change_no_verdict():
     mine = Mine(1, 80, bend=0.02).hang_tags(5, last_m=15)
     for robot in 0, 1:
         mine.drive(robot, [go(80, 2)], hz=10, left_m=0.5 * robot)
     for pose in 350, 353, 356:
         mine.closure(1, pose, 0, pose).update(peer_pose=pose - 100, false=True)
-    if trigger:
-        for each in mine.measurements[0] + mine.measurements[1]:
-            for key in each.keys() & {"pose", "from", "to", "peer_pose"}:
-                each[key] = 1_700_000_000_000_000 + 100_000 * each[key]
+    for each in mine.measurements[0] + mine.measurements[1]:
+        for key in each.keys() & {"pose", "from", "to", "peer_pose"}:
+            each[key] = 1_700_000_000_000_000 + 100_000 * each[key]
     played(mine).require_narrow()
 
 

@@ -7,7 +7,7 @@ from scipy.ndimage import median_filter
 
 from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.residuals import gate, predictions, testable
-from driftmap.audit.solving.problem import MINE, pooled
+from driftmap.audit.solving.problem import MINE, Factors, pooled
 from driftmap.audit.solving.solution import Solution
 from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import ANCHORS, SIGHTINGS, Kind, Log, Table
@@ -55,19 +55,31 @@ def sway_by_steps_m(logs: Collection[Log], suspects: Suspects, solution: Solutio
 
 
 def _slips(steps: Table, blind: Table, suspects: Suspects, solution: Solution) -> Iterator[Floats]:
-    """The errors of the anchors that are set aside, and that a shift of one of those steps would mend."""
+    """The errors of the anchors that are set aside, if a shift or a turn of one of those steps would do."""
     levels, dim = Protection(solution, {Kind.ODOMETRY: steps}), solution.group.dim
+    places = solution.state[testable(Kind.ODOMETRY, steps, solution)[0].b, :dim]
     for kind, table in (*suspects.good_aside.items(), *suspects.false_aside.items()):
         for row, residual, predicted in predictions(kind, table, solution) if kind in ANCHORS else ():
             spread = np.linalg.inv(table.root[row])
             error, covariance = spread @ residual, spread @ (np.eye(len(residual)) + predicted) @ spread.T
+            anchor = testable(kind, table.where(np.array([row])), solution)[0]
+            moves_it = np.isinf(levels.each_m(levels.positions(anchor.b, MINE))).ravel()
+            theirs = blind.value[np.isin(blind.robot, steps.robot[moves_it]), :dim]
+            length_m = np.linalg.norm(theirs, axis=1).sum()
             turned = error[dim:] @ np.linalg.solve(covariance[dim:, dim:], error[dim:])
-            if turned < gate(table, _UNLUCKY) * max(solution.fit, 1.0):
-                variable = testable(kind, table.where(np.array([row])), solution)[0].b
-                moves_it = np.isinf(levels.each_m(levels.positions(variable, MINE))).ravel()
-                theirs = blind.value[np.isin(blind.robot, steps.robot[moves_it]), :dim]
-                if np.linalg.norm(error[:dim]) < _MOST_SLIP * np.linalg.norm(theirs, axis=1).sum():
-                    yield error
+            is_shift = turned < gate(table, _UNLUCKY) * max(solution.fit, 1.0)
+            is_shift &= np.linalg.norm(error[:dim]) < _MOST_SLIP * length_m
+            if is_shift or (_left_by_turns_m(anchor, places[moves_it], solution) < length_m).any():
+                yield error
+
+
+def _left_by_turns_m(anchor: Factors, centres: Floats, solution: Solution) -> Floats:
+    """How far the anchor is still off, once its variable has turned about each centre to suit it."""
+    group, stated, believed = solution.group, anchor.value[0], solution.state[anchor.b[0]]
+    if anchor.kind is Kind.PRIOR:
+        return np.linalg.norm(group.to_local(stated, centres) - group.to_local(believed, centres), axis=1)
+    stated_m, believed_m = (np.linalg.norm(centres - x[: group.dim], axis=1) for x in (stated, believed))
+    return np.abs(stated_m - believed_m)
 
 
 def sway_at_the_ends_m(log: Log, suspects: Suspects, solution: Solution, poses: Ints) -> Floats:

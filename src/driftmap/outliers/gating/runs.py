@@ -78,8 +78,11 @@ def unconfirmed(state: State) -> Bools:
     return _few_closures(state) | few_sightings(state)
 
 
-def few_sightings(state: State) -> Bools:
-    """A few lone ones that a part hangs from, if as many strays contradict them. Some agree by chance."""
+def few_sightings(state: State, surveys: Bools | None = None) -> Bools:
+    """A few lone ones that a part hangs from, if as many strays contradict them. Some agree by chance.
+
+    So do those `surveys` of its frame, which disagree with each other, if only some of them are on that part.
+    """
     candidates, count = state.candidates, len(state.frames)
     if len(strays := far_sightings(state)) < 2:
         return np.zeros_like(state.on)
@@ -89,6 +92,10 @@ def few_sightings(state: State) -> Bools:
         np.bincount(ends[:, some & (ends[0] != ends[1])].ravel(), minlength=count)
         for some in (state.on & is_lone, state.on & ~is_lone, is_stray)
     )
+    if surveys is not None:
+        own = np.bincount(ends[1, surveys], minlength=count)
+        of_frame = np.bincount(state.frames[candidates.far[surveys]], minlength=count)[state.frames]
+        against += of_frame * ((own > 0) & (own < of_frame))
     hangs = (others < state.backbone.given.group.dim) & (lone + others <= np.minimum(against, RUN))
     return state.on & is_lone & (ends[0] != ends[1]) & hangs[ends].any(axis=0)
 

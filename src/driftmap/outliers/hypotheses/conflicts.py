@@ -53,7 +53,7 @@ class OtherAnswers:
     ) -> None:
         """`sides` are the claims that are kept, and their rivals. A strained piece would simply go.
 
-        `solved` has the moves of rivals that have had a solve of their own.
+        `solved` has the moves of any other rivals, by slot.
         """
         self._solved = [*solved]
         self._sigma, self._group, self._forces = solution.sigma, solution.problem.group, []

@@ -41,7 +41,7 @@ def with_other_sides(problem: Problem, select: Callable[[Problem], Verdicts]) ->
         return verdicts
     conflicts, moves = [*selection.conflicts], list[Floats]()
     for tries, anchor in enumerate(holds.unchecked(np.concatenate(in_question))):
-        if not effort.may_try("anchors", is_within_bound=tries < _MOST_TRIES):
+        if not effort.may_try("unchecked anchors", is_within_bound=tries < _MOST_TRIES):
             break
         other = select(Problem(problem.group, [x for x in problem.claims if x.name != anchor.name]))
         still = _rejected(problem, other)

@@ -4,6 +4,7 @@ A *stretch* is a piece with no landmarks, so that nothing has tested its steps. 
 doing without any one of them is the same as doing without all. A *stand* is a stretch that says that its
 robot stood still, as it does in a lift. Stands at one place are one mistake, since they share the lift.
 A *slip* shifts a stretch's end, along it or to the side, by no more than wheels could in so short a way.
+Or it turns all that follows about a point of the stretch, as a gyro's glitch does.
 """
 
 from collections.abc import Iterator
@@ -12,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.spatial import KDTree
+from scipy.spatial.distance import cdist
 
 from driftmap.gaussian import regular
 from driftmap.gaussian.factor import Claim, Kind
@@ -118,22 +120,30 @@ def roots_of(solution: Solution, stretches: Ints) -> Floats:
     )
 
 
-def _slips(growth: Growth, stretches: Ints) -> Floats:
-    """By stretch: the longest along each axis."""
-    dim, ends = growth.problem.group.dim, growth.backbone.given.end_start[stretches]
-    lengths_m = np.linalg.norm(growth.backbone.ends.value[ends, :dim], axis=1)
-    return _MOST_SLIP * lengths_m[:, None, None] * np.eye(dim)
+def _is_slip(growth: Growth, stretches: Ints, failed: Ints) -> bool:
+    """Whether a slip of one of those stretches would mend those candidates."""
+    backbone, group, values = growth.backbone, growth.problem.group, growth.state.solution.values
+    ends, opposed = backbone.given.end_start[stretches], growth.candidates.claim[failed]
+    lengths_m = np.linalg.norm(backbone.ends.value[ends, : group.dim], axis=1)
+    if _mends(growth, stretches, _MOST_SLIP * lengths_m[:, None, None] * np.eye(group.dim), opposed):
+        return True
+    # A turn keeps distances from its centre, which the linear test can't tell of a wide one.
+    centres = values[backbone.given.end_node[ends], : group.dim]
+    stated_m, believed_m = (cdist(centres, points) for points in backbone.matched_points(values, failed))
+    turning = stretches[np.abs(stated_m - believed_m).max(axis=1) < lengths_m.sum()]
+    ways = np.diag(np.where(np.arange(group.dof) < group.dim, lengths_m.sum(), 2 * np.pi))
+    return bool(len(turning)) and _mends(growth, turning, ways[None], opposed)
 
 
 def _mends(growth: Growth, stretches: Ints, ways: Floats, opposed: Ints) -> bool:
     """Whether the opposed claims would all pass, if one stretch were off within the axes in its `ways`."""
-    solution, dim = growth.state.solution, growth.problem.group.dim
+    solution, axes = growth.state.solution, ways.shape[1]
     jacobian, residual = solution.whitened(spread(opposed, _NEIGHBOURS))
     effects = _effects(solution, jacobian, stretches)
     whiten = regular.inverse(
         regular.cholesky(np.eye(len(residual)) + solution.sigma.between(jacobian, jacobian))
     )
-    moves, residual = whiten @ effects @ roots_of(solution, stretches)[:, :, :dim] @ ways, whiten @ residual
+    moves, residual = whiten @ effects @ roots_of(solution, stretches)[:, :, :axes] @ ways, whiten @ residual
     shares = np.linalg.pinv(moves) @ residual
     shares /= np.maximum(np.linalg.norm(shares, axis=1, keepdims=True), 1.0)
     left = ((residual - times(moves, shares)) ** 2).sum(axis=1).min()
@@ -147,11 +157,19 @@ def _spanned(growth: Growth) -> Bools:
     is_lone &= growth.state.solution.inside[: len(given.claims)] & (given.anchor > 0)
     seen = np.flatnonzero(is_lone[given.end_claim] & (given.end_node >= given.pose_count))
     seen = seen[np.lexsort((ends.anchor[seen], given.end_node[seen]))]
-    poses, ids = ends.anchor[seen], np.array([pose for _, pose in given.keys.poses])
+    poses = ends.anchor[seen]
     is_track = (np.diff(given.end_node[seen]) == 0) & (np.diff(ends.robots_of(poses)) == 0)
-    is_track &= np.diff(ids[poses]) <= _ONE_SPOT
+    is_track &= np.diff(_steps_so_far(growth)[poses]) <= _ONE_SPOT
     firsts, lasts = (np.bincount(x[is_track], minlength=given.pose_count) for x in (poses[:-1], poses[1:]))
     return (firsts - lasts).cumsum() > 0
+
+
+def _steps_so_far(growth: Growth) -> Ints:
+    """By pose, over all robots in turn. Summed path between two poses counts as one."""
+    given, steps = growth.backbone.given, np.ones(growth.backbone.given.pose_count, dtype=np.int64)
+    ends = given.pose_ends[given.of_kind(Kind.PIECE)[given.end_claim[given.pose_ends]]]
+    steps[given.end_node[ends]] = [given.claims[at].steps for at in given.end_claim[ends].tolist()]
+    return steps.cumsum()
 
 
 def _are_stands(growth: Growth, ends: Ints) -> Bools:
@@ -159,8 +177,7 @@ def _are_stands(growth: Growth, ends: Ints) -> Bools:
     given, group = growth.backbone.given, growth.problem.group
     moves = group.difference(group.identity(), growth.backbone.ends.value[ends])
     squares = (times(roots_of(growth.state.solution, given.end_claim[ends]), moves) ** 2).sum(axis=1)
-    ids = np.array([pose for _, pose in given.keys.poses])
-    steps = np.abs(ids[given.end_node[ends]] - ids[growth.backbone.ends.anchor[ends]])
+    steps = ints(given.claims[at].steps for at in given.end_claim[ends].tolist())
     creeps = np.linalg.norm(moves[:, : group.dim], axis=1) < _CREEP_M * steps
     return creeps & (squares < gate(group.dof, 0.02) + steps)
 
@@ -265,12 +282,13 @@ class _Graph(NamedTuple):
         if not (worth := prices(growth.state, group).sum()) > _TWO_CLOSURES:
             return None
         worth = max(worth, ANCHOR * _are_anchored(growth, group).any())
-        solution, poses = growth.state.solution, growth.backbone.given.keys.poses
-        are_closures = growth.candidates.closure[group].all()
+        solution, are_closures = growth.state.solution, growth.candidates.closure[group].all()
         if are_closures and growth.exhausted:  # Among so many false ones some agree, and costs are noise.
             return None
-        ends = [poses[node] for node in sides[0].tolist() if are_closures]
-        is_spread = ends and max(ends) > (min(ends)[0], min(ends)[1] + _ONE_SPOT)
+        is_spread = are_closures and (
+            np.ptp(growth.backbone.ends.robots_of(sides[0]))
+            or np.ptp(_steps_so_far(growth)[sides[0]]) > _ONE_SPOT
+        )
         has_closures = growth.candidates.closure[group].any()
         for may_go, price, least in (
             (self.stands, STAND, _TWO_CLOSURES),
@@ -290,7 +308,7 @@ class _Graph(NamedTuple):
                     growth.candidates.claim[group],
                     float(np.median(growth.state.tests.chi2[group])),
                 )
-                if price == SLIP and not _mends(growth, series, _slips(growth, series), claims):
+                if price == SLIP and not _is_slip(growth, series, group):
                     continue
                 scale = chi2 / solution.problem.group.dof if are_closures and price == DRIVE else 1.0
                 stated, doubts = claims[growth.candidates.end[group] >= 0], giving(solution, series, claims)
