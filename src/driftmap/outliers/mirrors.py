@@ -11,7 +11,7 @@ from itertools import combinations
 
 import numpy as np
 
-from driftmap.gaussian import effort
+from driftmap.gaussian import effort, regular
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import ints
@@ -21,6 +21,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.axles import Axle
 from driftmap.outliers.gating.resection import as_seen
 from driftmap.outliers.gating.state import FINAL_STEPS
+from driftmap.outliers.hypotheses.conflicts import OtherAnswers
 from driftmap.outliers.linkage import linked
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.structure.ends import ASSUMED_SIGMA_M
@@ -75,20 +76,20 @@ class _Sides:
         nodes = [x for x in nodes if excess[x] < (np.inf if x in listed else _HOPELESS * self._tie)]
         nodes.sort(key=excess.__getitem__)
         solves = min(_MOST_WORK // (len(self._problem.claims) + self._problem.node_count), _MOST_SOLVES)
-        minima = [(_chi2(self._best), self._best.inliers.values[nodes, : self._dim])]
+        minima = [(_chi2(self._best), self._best.inliers.values)]
         for _, some in zip(range(solves), self._flips(nodes, excess), strict=False):
             if not effort.may_try("mirror images"):
                 break
             if trial := self._flipped(some):
-                minima.append((_chi2(trial), trial.inliers.values[nodes, : self._dim]))
+                minima.append((_chi2(trial), trial.inliers.values))
                 if len(some) == 1 and self._is_apart(some[0], trial.inliers.values[some[0], : self._dim]):
                     excess[some[0]] = abs(_chi2(trial) - _chi2(self._best))
                     listed.discard(some[0])
                 if _chi2(trial) < _chi2(self._best) - _ROUNDING:
                     self._best = trial
-        tied = np.array([points for chi2, points in minima if chi2 - _chi2(self._best) < self._tie])
+        tied = np.array([values for chi2, values in minima if chi2 - _chi2(self._best) < self._tie])
         places = [x for x in self._best.elsewhere if x[0] in listed or self._is_open(x[0], excess)]
-        for node, points in zip(nodes, tied.swapaxes(0, 1), strict=True):
+        for node, points in zip(nodes, tied[:, nodes, : self._dim].swapaxes(0, 1), strict=True):
             here = self._best.inliers.values[node, : self._dim]
             rivals = [*points, *(self._mirrored([node]) if excess[node] < self._tie else ())]
             other = max(rivals, key=lambda point: float(np.linalg.norm(point - here)))
@@ -97,7 +98,22 @@ class _Sides:
                 x[0] != node or np.linalg.norm(x[1] - other) > reach_m for x in places
             ):
                 places.append((node, other, ASSUMED_SIGMA_M))
-        self._best = replace(self._best, elsewhere=places)
+        self._best = self._covering_paths(replace(self._best, elsewhere=places), tied)
+
+    def _covering_paths(self, selection: Selection, tied: Floats) -> Selection:
+        """Paths bend to suit each minimum that ties, and maybe by more than their error bars."""
+        solution, group, poses = selection.solution, self._problem.group, np.arange(len(self._problem.keys.poses))
+        spreads = solution.marginals.of_poses(poses) + _ROUNDING**2 * np.eye(group.dof)
+        weights, columns = regular.inverse(selection.inliers.scale * spreads), []
+        for values in tied:
+            moves = np.zeros((len(values), group.dof))
+            moves[poses] = group.difference(solution.values[poses], values[poses])
+            if np.einsum("ni,nij,nj->n", moves[poses], weights, moves[poses]).max() > gate(group.dof):
+                columns.append(moves.reshape(-1, 1))
+        if not columns:
+            return selection
+        others = OtherAnswers(solution, selection.inliers.frames, [], [], columns)
+        return replace(selection, others=others.joined(selection.others))
 
     def try_together(self, wall: dict[int, int], axles: Sequence[Axle]) -> None:
         """Where the other frame has ranges alone too: puts its landmarks on the sides that suit both."""
@@ -163,17 +179,28 @@ class _Sides:
         return replace(best, elsewhere=places + [(x + more, point, ASSUMED_SIGMA_M) for x, point in rivals])
 
     def _flips(self, nodes: list[int], excess: dict[int, float]) -> Iterator[list[int]]:
-        """Each node; then, of those that tie, all and ever larger sets. A gain starts it again."""
+        """All the nodes, each alone, and then the other sets. A gain starts it again."""
         start = None
         while start is not self._best:
             start = self._best
+            yield from [nodes] * (len(nodes) > 1)
             yield from ([node] for node in nodes)
-            tied = [node for node in nodes if excess[node] < self._tie]
-            sizes = [len(tied), *range(2, len(tied))] if len(tied) > 1 else []
-            for some in (some for size in sizes for some in combinations(tied, size)):
+            for some in self._sets(nodes, [node for node in nodes if excess[node] < self._tie]):
                 if start is not self._best:
                     break
-                yield [*some]
+                yield some
+
+    def _sets(self, nodes: list[int], tied: list[int]) -> Iterator[list[int]]:
+        """All that tie singly; all before or beyond a point of the path; and ever larger sets that tie.
+
+        Paths bend to suit their landmarks. So a row of those may change sides, though none of them can alone.
+        """
+        yield from [tied] * (1 < len(tied) < len(nodes))
+        problem = self._problem
+        row = sorted(nodes, key=lambda node: problem.anchor[problem.end_claim[self._ends[node]]].min())
+        for cut in range(1, len(row)):
+            yield from (some for some in (row[:cut], row[cut:]) if len(some) > 1)
+        yield from ([*some] for size in range(2, len(tied)) for some in combinations(tied, size))
 
     def _is_open(self, node: int, excess: dict[int, float]) -> bool:
         is_disputed = self._problem.keys.ids_of(ints([node]))[0] in self._best.disputed
