@@ -1,6 +1,5 @@
 """Sensors that give a range and no bearing."""
 
-from tests.open_bugs import open_bug_with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, go
 from tests.verdicts.told import MISSED, played
 
@@ -11,11 +10,11 @@ def pass_each_other(mine, robots, reach_m):
         mine.drive(robot, [go(60, 1.2)], camera, start_m=60 * robot, left_m=0.4 * robot)
 
 
-@open_bug_with_control(MISSED, "only tags that tie singly are flipped together")
-def test_two_robots_with_ranges_alone_cover_the_mirror_image(trigger):
+def test_two_robots_with_ranges_alone_cover_the_mirror_image():
     mine = Mine(0, 60, bend=0).hang_tags(10, wall_m=2.5)
-    pass_each_other(mine, [0, 1] if trigger else [0], reach_m=15)
-    worst = played(mine).nearby_sigmas([500], within_m=100).max()
+    pass_each_other(mine, [0, 1], reach_m=15)
+    (told := played(mine)).require_covered()
+    worst = told.nearby_sigmas([500], within_m=100).max()
     assert worst < 6, f"{MISSED} by {worst:.1f} sigma"
 
 

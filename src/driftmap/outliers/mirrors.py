@@ -102,7 +102,11 @@ class _Sides:
 
     def _covering_paths(self, selection: Selection, tied: Floats) -> Selection:
         """Paths bend to suit each minimum that ties, and maybe by more than their error bars."""
-        solution, group, poses = selection.solution, self._problem.group, np.arange(len(self._problem.keys.poses))
+        solution, group, poses = (
+            selection.solution,
+            self._problem.group,
+            np.arange(len(self._problem.keys.poses)),
+        )
         spreads = solution.marginals.of_poses(poses) + _ROUNDING**2 * np.eye(group.dof)
         weights, columns = regular.inverse(selection.inliers.scale * spreads), []
         for values in tied:

@@ -55,7 +55,7 @@ class OtherAnswers:
 
         `solved` has the moves of any other rivals, by slot.
         """
-        self._solved = [*solved]
+        self._solved, self._pose_count = [*solved], solution.problem.pose_count
         self._sigma, self._group, self._forces = solution.sigma, solution.problem.group, []
         self._adrift = np.isin(
             frames, frames[solution.loose]
@@ -93,6 +93,7 @@ class OtherAnswers:
         other._sigma, other._adrift = solution.sigma, np.zeros(len(solution.values), dtype=bool)
         other._forces = [(renumbered @ held, gives) for held, gives in self._forces]
         other._solved = [renumbered @ moves for moves in self._solved]
+        other._pose_count = solution.problem.pose_count
         return other
 
     def joined(self, other: "OtherAnswers | None") -> "OtherAnswers":
@@ -108,13 +109,14 @@ class OtherAnswers:
         yield from self._solved
 
     def farthest(self, nodes: int) -> Floats:
-        """By node: the farthest that it would move, and turn."""
+        """By node: the farthest that it would move, and turn. A landmark's turn is NaN."""
         farthest = np.zeros((nodes, 2))
         for moves in self.moves():
             parts = np.split(moves.reshape(nodes, self._group.dof, -1), [self._group.dim], axis=1)
             sizes = [np.linalg.norm(part, axis=1).max(axis=1) for part in parts]
             farthest = np.maximum(farthest, np.column_stack(sizes))
         farthest[self._adrift] = ANYWHERE
+        farthest[self._pose_count :, 1] = np.nan
         return farthest
 
 
@@ -181,7 +183,9 @@ class Cover:
             found[:, 0] for found in self._tree.query(positions, k=[min(2, len(positions))])
         )
         swings_rad = (self._moves_m + self._moves_m[neighbour]) / np.maximum(apart_m, 1e-9)
-        self._turns_rad = np.clip(swings_rad, turns_rad, turns_rad.max())
+        self._turns_rad = np.where(
+            np.isnan(turns_rad), swings_rad.clip(max=np.nan_to_num(turns_rad).max()), turns_rad
+        )
 
     def variances(self, positions: Floats, size: int) -> Floats:
         """What to add to covariances of that size, which start with a position."""

@@ -52,8 +52,7 @@ def in_stretches(robot: int, belief: Belief, dim: int) -> Iterator[Doubt]:
     for claim, error in belief.stretches:
         if (x := claim.factor) and x.anchor[0] == robot and belief.frame_of(x.poses[0]):
             gaps = (float(np.linalg.norm(gap)) for gap in np.split(error, [dim]))
-            stop = x.poses[0][1] + claim.is_broken  # The belief covers the last pose of one that it uses.
-            yield Doubt(x.anchor[1] + 1, stop, belief.poses(x.poses)[0, :dim], *gaps)
+            yield Doubt(x.anchor[1] + 1, x.poses[0][1] + 1, belief.poses(x.poses)[0, :dim], *gaps)
 
 
 def beside_steps(path: Path, belief: Belief) -> Iterator[LeadIn]:
