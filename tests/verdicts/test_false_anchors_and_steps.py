@@ -7,7 +7,7 @@ import pytest
 
 from driftmap.geometry import GROUPS
 from driftmap.robot.queries import JointQuery
-from tests.open_bugs import open_bug, open_bug_with_control
+from tests.open_bugs import open_bug, open_bug_with_control, with_control
 from tests.outliers import worlds
 from tests.outliers.stories import belief_of
 from tests.verdicts.mines import (
@@ -79,7 +79,7 @@ def test_a_run_of_false_fixes_is_rejected_or_covered(every, false, off_m):
         told.require_narrow()
 
 
-@open_bug_with_control(MISSED, "only the steps between two looks are rejected")
+@with_control
 def test_stuck_wheels_are_covered_at_one_look_a_second(trigger):
     mine = Mine(3, 40).hang_tags()
     wheels = Wheels(slip=lambda t, step: np.zeros(3) if 20.2 < t < 21.2 else None)

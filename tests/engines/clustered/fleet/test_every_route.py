@@ -18,7 +18,6 @@ from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.mixed_logs import HZ, healthy_log, mixed_logs
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_planners_covers import PRIOR
-from tests.open_bugs import open_bug
 
 FIELDS = "id", "t", "frame", "mean", "covariance"
 
@@ -82,7 +81,7 @@ def faults_in(seed):
         pose, newest = quick_pose(table), front.newest_pose
         full = next(iter(json.loads(table.query(0, PosesQuery(newest)))["poses"]), None)
         yield from (f"pose {newest}: {fault}" for fault in faults_against(full, pose))
-        if full and not table.engine(0).provenance().conflicts:  # For those, see the last test.
+        if full:
             yield from (f"joint {newest}: {x}" for x in faults_against(full, joint_pose(table, newest)))
         for answers in (pose, full), (quick_pose(table), full):
             answers += (front.pulse(0.0).settled,)
@@ -190,12 +189,3 @@ def test_the_version_changes_when_only_the_exchange_unsettles_a_robot(monkeypatc
     after = table.status(0)
     assert (before.settled, after.settled) == (True, False)
     assert before.belief_version != after.belief_version
-
-
-@open_bug("the joint answer has", "journal/bugs/bug-two-covers-of-a-conflict.md")
-def test_in_a_conflict_a_joint_answer_is_no_tighter_than_the_pose_alone():
-    for table in turns(mixed_logs(1)):
-        [full] = json.loads(table.query(0, PosesQuery(table.status(0).newest_pose)))["poses"]
-        assert not (faults := faults_against(full, joint_pose(table, full["id"]))), (
-            f"the joint answer has {faults}"
-        )
