@@ -1,0 +1,66 @@
+"""Logs that a recorded run under faults showed to be answered wrongly."""
+
+import numpy as np
+
+from tests.engines.clustered.fleet.table import Table
+from tests.open_bugs import open_bug_with_control
+from tests.verdicts.mines import Camera, Mine, Wheels, cruise, go, stop
+from tests.verdicts.told import DISPUTED, MISSED, TOO_WIDE, Told, played
+
+OFF_THE_BATCH = "a pose is off the batch"
+
+
+def surging(seconds):
+    """A leg that begins at 2.5 m/s, and goes between that and 0.5 m/s."""
+
+    def leg(hz):
+        t = np.arange(1, seconds * hz + 1) / hz
+        return 1.5 * t + 3 * np.sin(t / 3), np.zeros(len(t))
+
+    return leg
+
+
+@open_bug_with_control(OFF_THE_BATCH, "what a log has lost is taken to touch only its last pose")
+def test_an_old_disk_gives_no_pose_whose_late_sightings_it_has_lost(trigger):
+    mine = Mine(1, 40).hang_tags(5)
+    mine.drive(0, [cruise(40, 1)], Wheels(0.01, 0.003), Camera(chance=0.5), hz=10)
+    for number, each in enumerate(mine.of_kind("sighting")):
+        each["t"] += 10 if trigger and number % 5 else 0
+    table = Table(mine.logs() | {1: []})
+    table.run_until(25)
+    backup = table.backup(0)
+    table.reboot(0)
+    table.rest().restore(0, backup, feed_again=False)
+    table.restart(0)
+    table.run_for(10)
+    found = Told(mine, table, 0).finding()
+    assert found.compared
+    assert found.near, f"{OFF_THE_BATCH} by {found.worst_m:.3f} m and {found.worst_rad:.4f} rad"
+
+
+@open_bug_with_control(DISPUTED, "a tag size that has been found is still taken for moved tags")
+def test_a_tag_size_that_is_found_disputes_no_sound_tags(trigger):
+    mine = Mine(3, 100).hang_tags(5)
+    mine.drive(0, [surging(60)], Camera(chance=0.5, scale=1.025 if trigger else 1), hz=10)
+    mine.drive(1, [cruise(60, 1.5)], Camera(chance=0.5), hz=10, start_m=100)
+    played(mine, robot=1).require_undisputed()
+
+
+@open_bug_with_control(MISSED, "a lag that is found later widens the poses, and not the tags")
+def test_tags_cover_a_late_camera_whose_prior_was_taken_in_motion(trigger):
+    mine = Mine(1, 100).hang_tags(5)
+    legs = [cruise(16, 2.5), surging(30)] if trigger else [stop(1), *[go(30, 2.5)] * 3]
+    mine.drive(0, legs, Camera(chance=0.5, lag_poses=1), hz=10)
+    told = played(mine)
+    assert told.status.calibration["camera_lag_poses"].covered
+    told.require_covered()
+
+
+@open_bug_with_control(TOO_WIDE, "a backward step is in doubt, and has no pace beside it to agree with")
+def test_a_step_that_is_posted_backwards_widens_nothing(trigger):
+    mine = Mine(1, 60).hang_tags()
+    mine.drive(0, [cruise(25, 2)], Camera(chance=0.5), hz=10)
+    if trigger:
+        first = mine.of_kind("odometry")[0]
+        first |= {"from": 1, "to": 0, "value": mine.group.inverse(np.array(first["value"])).tolist()}
+    played(mine).require_narrow()
