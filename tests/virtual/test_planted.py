@@ -26,7 +26,6 @@ from driftmap.virtual.search import describe, shrunk
 from driftmap.virtual.traps import TrapDisk
 from driftmap.virtual.trial import Case, Trial
 from driftmap.virtual.worlds import World
-from tests.open_bugs import open_bug
 
 SETTINGS = {
     "duration_s": 24,
@@ -177,7 +176,6 @@ def test_a_failure_shrinks_to_the_one_fault_that_causes_it(monkeypatch):
     assert (outcome.violation.check, outcome.episodes) == ("saved", [episodes[1]])
 
 
-@open_bug("evidence shrinks", "evidence shrinks for a while where two lives of a robot overlap")
 def test_receipts_save_a_dead_robots_terms_and_keepers_that_flood_none_are_caught(monkeypatch):
     world = replace(MINE, robots=4, settings=SETTINGS | {"duration_s": 70, "rates.poses_per_s": 5})
     trust_any_disk(monkeypatch)
@@ -186,10 +184,9 @@ def test_receipts_save_a_dead_robots_terms_and_keepers_that_flood_none_are_caugh
         *_, split = episodes = spoiling(random.Random(draw), range(4), 78.0)
         case = Case(world, [*episodes, Episode("death", split.robots[2:], 0.0, split.end_s - 1, 0)])
         violations += filter(None, [Trial(case, "clustered").run().violation])
-    assert {each.check for each in violations} <= {"shrinks"}
+    assert not violations
     monkeypatch.setattr(Receipts, "step", lambda *_: [])
     assert Trial(case, "clustered").run().violation.check == "lost"
-    assert not violations, "evidence shrinks"
 
 
 @pytest.mark.parametrize(("seed", "dead"), [(0, 1), (7, 2)])

@@ -18,6 +18,7 @@ from driftmap.model.ranges import numbers_in
 from driftmap.model.source import LinkEvent
 from driftmap.system.cores import Responder
 from driftmap.virtual import VirtualFleet
+from tests.engines.clustered.fleet.contact import drop_standby
 
 LISTENER, COURIER = 50, 51
 WITHIN_M, LEAST_RATIO = 0.01, 0.99
@@ -99,6 +100,7 @@ class Listening(VirtualFleet):
 
     def _judge_moment(self):
         self.verdict.moments += 1
+        drop_standby(self, LISTENER)  # A restart would.
         before, self._fault = self._fault, self._fault_in(self.snapshot(LISTENER))
         if self._fault and not before:
             self._fail(f"{self._fault}; if the contact ends here, {self._probe() or 'that passes'}")

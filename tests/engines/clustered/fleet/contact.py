@@ -23,10 +23,16 @@ def lost(before, after):
     return {owner: size for owner, size in gone.items() if size}
 
 
-def moments(fleet, robot, donor, seed, sums_last=False):
+def drop_standby(fleet, robot):
+    if mapper := fleet.engine(robot)._mapper:
+        mapper.solving.standby.give_way()
+
+
+def moments(fleet, robot, donor, seed, sums_last=False, with_standby=False):
     """A snapshot after each record or sum that the donor hands over. It leaves the robot of no further use.
 
     Each owner's records come in order, and all else in any order. With odd seeds sums hurry.
+    As a rule the robot gives its newest belief, as it would after a restart: see `belief/standby.py`.
     """
     ours, theirs = (fleet.hosts[each].disk.archive for each in (robot, donor))
     engine, chance, sums = fleet.engine(robot), random.Random(seed), theirs.sums
@@ -42,6 +48,8 @@ def moments(fleet, robot, donor, seed, sums_last=False):
         elif change := ours.put(Held(new.record, new.life, new.stop)):
             engine.absorb(change)
         engine.step(fleet.now_s, Reach({robot: 0}))
+        if not with_standby:
+            drop_standby(fleet, robot)
         yield fleet.snapshot(robot)
 
 

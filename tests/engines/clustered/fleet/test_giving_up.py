@@ -11,6 +11,7 @@ from driftmap.model.messages import Change
 from driftmap.outliers import selection
 from driftmap.outliers.hypotheses import rivals
 from tests.engines.clustered.drives import drive, tag_at
+from tests.engines.clustered.fleet.contact import drop_standby
 from tests.engines.clustered.fleet.odd_logs import odd_logs
 from tests.engines.clustered.fleet.odd_shifts import play
 from tests.engines.clustered.fleet.table import Table, renumbered
@@ -33,6 +34,7 @@ def test_a_belief_that_lacks_what_an_absent_peer_had_given_is_not_settled():
     assert table.status(0).settled
     singles = [x for x in table.records if x.owner == 1 and x.topic == topic_of(Subject.SINGLE, 2)]
     table.engine(0)._mapper._raw.apply(Change(singles, []))  # As a bug would.
+    drop_standby(table, 0)
     table.give(0, [survey(0)])
     table.run_for(10.0)
     assert table.status(0).reason == "it lacks 1 measurements that it has used before"
@@ -76,9 +78,9 @@ def test_nested_searches_share_one_allowance(monkeypatch):
     assert table.status(0).state == "stalled"
 
 
-@open_bug("it is settled without closures", "a closure to a dead robot that had two lives can lose its pin")
-def test_a_robot_that_drops_its_own_closures_to_a_dead_robot_is_not_settled(monkeypatch):
+@pytest.mark.parametrize("scale", [1, 3], ids=["usual sensors", "rough sensors"])
+def test_a_robot_that_drops_its_own_closures_to_a_dead_robot_is_not_settled(monkeypatch, scale):
     sharp = [replace(tight(pose), peer=0) for pose in PINS]
-    table = after_the_meeting(monkeypatch, "summed", sharp, settles=False)
+    table = after_the_meeting(monkeypatch, "summed", sharp, scale=scale, settles=False)
     status = table.status(1)
     assert not (status.left_out and status.settled), "it is settled without closures that it has used"

@@ -12,7 +12,6 @@ from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure, located
 from tests.engines.clustered.fleet.test_rough_pins import solved, two_logs
 from tests.engines.clustered.fleet.test_tilts import tilted, with_prior
-from tests.open_bugs import open_bug
 
 
 def cut_short(table, robot, pose):
@@ -55,12 +54,17 @@ def test_poses_beside_a_pin_near_the_logs_end_take_up_new_forces():
 SHARP = [0.001, 0.001, 0.0002]
 
 
+@pytest.fixture
+def scale():
+    return 1.0
+
+
 @pytest.fixture(params=["summed", "raw"])
-def short(request, monkeypatch):
+def short(request, monkeypatch, scale):
     """Robot 1 has lost its path from pose 160 on. If that is raw, the piece began long before."""
     if request.param == "raw":
         monkeypatch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: True)
-    table = Table({robot: located(200, robot, step_m=0.02) for robot in (0, 1)}).rest()
+    table = Table({robot: located(200, robot, scale=scale, step_m=0.02) for robot in (0, 1)}).rest()
     return cut_short(table, 1, 160)
 
 
@@ -78,6 +82,7 @@ def test_so_is_a_sharp_one_further_from_it(short):
     assert_exact(closed(short, 100, sigma=SHARP).rest())
 
 
+@pytest.mark.parametrize("scale", [2.0])
 def test_a_sharp_one_at_the_end_stalls_every_robot_and_is_listed_until_the_log_is_posted_again(short):
     table = closed(short, 160, sigma=SHARP)
     seq = len(table.logs[0]) - 1
@@ -94,9 +99,9 @@ def test_a_closure_stays_out_only_where_two_worlds_need_answers_too_far_apart():
         table = cut_short(Table({0: located(280, 1, scale=2, step_m=0.02), 1: log}).rest(), 1, 199)
         return closed(table, 199, sigma=[sigma_m, sigma_m, sigma_m / 5])
 
-    logs = two_logs(0.008, located(280, 0, scale=2, step_m=0.02), most_sigmas=5)
-    assert [after(log, 0.04).status(0).left_out for log in logs] == [[], []]
-    worlds = [after(log, 0.03) for log in logs]
+    logs = two_logs(0.005, located(280, 0, scale=2, step_m=0.02), most_sigmas=3)
+    assert [after(log, 0.022).status(0).left_out for log in logs] == [[], []]
+    worlds = [after(log, 0.018) for log in logs]
     assert all(table.status(0).left_out for table in worlds)
     held = [solved({0: log}).landmarks().means for log in logs]
     needed = [solved(table.logs).poses(0).means[199, 2] for table in worlds]
@@ -133,7 +138,6 @@ def test_a_raw_piece_with_tilts_is_cut_too(monkeypatch, end):
     table.rest().assert_exact()
 
 
-@open_bug("the closure is left out", "the guard ignores what the lost path's term says of the last pose")
 def test_a_mild_closure_just_beyond_the_guard_is_used():
     logs = {robot: located(280, 1 - robot, scale=2, step_m=0.02) for robot in (0, 1)}
     table = closed(cut_short(Table(logs).rest(), 1, 199), 199, sigma=[0.03, 0.03, 0.006])

@@ -12,11 +12,14 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.evidence.evidence import Choice
+from driftmap.engines.clustered.evidence.raw import conditional_in
+from driftmap.engines.clustered.sums.coverage import Coverage, united
 from driftmap.engines.clustered.sums.held import SIDES
 from driftmap.engines.clustered.sums.holdings import Side
 from driftmap.engines.clustered.sums.shape import SAME_PLACE_M, Shape
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.gate import gate
 from driftmap.gaussian.table import Row, Table
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.belief import Belief
@@ -26,13 +29,18 @@ _ROUNDING = 1.0  # In χ². A term that says next to nothing of the tag stays.
 
 
 class Places(NamedTuple):
-    """A tag that some sums have at one place, and that is at another close by."""
+    """A tag that some sums have at one place, and that is at another too."""
 
     tag: int
     other: int  # That variable's id.
     hosts: dict[Side, Claim]
     landmarks: Ints  # Of those sums.
     points: Floats  # (2, landmarks, dim): with the tag at their place, and at the other.
+
+    @property
+    def are_close(self) -> bool:
+        """Otherwise no term of the one place passes the test of a sum that has the other."""
+        return bool(np.linalg.norm(self.points[0] - self.points[1]) < SAME_PLACE_M)
 
     def misplaced(self, terms: Iterable[Shape]) -> Iterator[list[Shape]]:
         """The runs of those terms that fit the other place better."""
@@ -61,13 +69,22 @@ def places_in(choice: Choice, belief: Belief) -> list[Places]:
         ids = ids[belief.holds_in(ids, frame) | (ids == tag)]
         for other in (x for x in sorted(names[tag] - {here}) if belief.frame_of(x) == frame):
             points = np.stack([belief.landmarks(np.where(ids == tag, x, ids), frame) for x in (here, other)])
-            if np.linalg.norm(points[0] - points[1]) < SAME_PLACE_M:  # Further off, no term passes its test.
-                found.append(Places(tag, other, own, ids, points))
+            found.append(Places(tag, other, own, ids, points))
     return found
 
 
-def reassignments(choice: Choice, places: Sequence[Places]) -> list[tuple[Ints, Reassignment]]:
-    """For the terms in use with a receipt, each after the rows of its seqs. A term is moved once at most."""
+def reassignments(
+    choice: Choice, belief: Belief, places: Sequence[Places]
+) -> list[tuple[Ints, Reassignment]]:
+    """Each after the rows of its seqs."""
+    found = _of_terms(choice, [each for each in places if each.are_close])
+    hosts = {change.host for _, change in found}
+    strays = {pair[1].host: pair for pair in _of_tables(choice, belief, places) if pair[1].host not in hosts}
+    return [*found, *strays.values()]
+
+
+def _of_terms(choice: Choice, places: Sequence[Places]) -> list[tuple[Ints, Reassignment]]:
+    """For the terms in use with a receipt. A term is moved once at most."""
     sums, found, moved = choice.holdings.sums, list[tuple[Ints, Reassignment]](), set[Shape]()
     in_use = set(choice.sides) if places else set()
     for each in places:
@@ -85,6 +102,42 @@ def reassignments(choice: Choice, places: Sequence[Places]) -> list[tuple[Ints, 
                 pins = [*_conditionals_on(choice, ranges)]
                 found.append((ranges, Reassignment(hosts[term], term.table, each.tag, each.other, pins)))
     return found
+
+
+def _of_tables(
+    choice: Choice, belief: Belief, places: Sequence[Places]
+) -> Iterator[tuple[Ints, Reassignment]]:
+    """For whole tables that fit either place, as one of two tags may, and whose joints say which.
+
+    A joint is made from one fit of the path on both its sides, with one place for each tag.
+    """
+    private = {claim.name: own for claim, own in belief.anonymous.items()}
+    for each in places:
+        for host in dict.fromkeys(each.hosts.values()):
+            if not (host.body and host.table):
+                continue
+            here, there = (_chi2(host.table, each.landmarks, points) for points in each.points)
+            if there - here > gate(each.points.shape[-1]):
+                continue
+            ranges = united([part.account.ranges for part in choice.holding({host})])
+            joints = _joints_on(choice, ranges, host.body.landmarks)
+            if {private.get(x.name, {}).get(each.tag, each.tag) for x in joints} == {each.other}:
+                own = Coverage.of(ranges)
+                pins = [x.claims[0] for x in choice.items if conditional_in(x) and own.meets(x.needs)]
+                yield ranges, Reassignment(host, host.table, each.tag, each.other, pins)
+
+
+def _joints_on(choice: Choice, ranges: Ints, tags: Ints) -> Iterator[Claim]:
+    """The amendments that need some of that path, and name all those tags."""
+    path = Coverage.of(ranges)
+    for part in (part for part in choice.parts if path.meets(part.account.needs.tolist())):
+        for claim in part.claims:
+            if (
+                claim.kind is Kind.AMENDMENT
+                and claim.table
+                and np.isin(tags, _landmarks_of(claim.table)).all()
+            ):
+                yield claim
 
 
 def _conditionals_on(choice: Choice, ranges: Ints) -> Iterator[Claim]:

@@ -16,7 +16,9 @@ from driftmap.model.arrays import Floats
 from driftmap.outliers.belief import Belief
 
 _PROMISED_M, _PROMISED_RAD = 0.01, 0.001
-_SIGMAS = 3  # Of the last pose's move, for which the promise has to hold.
+# Of the last pose's move, for which the promise has to hold. The second is for where no better pin may ever
+# come. A closure that stays out for good costs more than that move: see journal/joining-two-tellings.md.
+SIGMAS, SIGMAS_IF_LOST = 3.0, 1.5
 
 
 def too_sharp(belief: Belief, items: Sequence[Item]) -> set[Item]:
@@ -29,7 +31,7 @@ def too_sharp(belief: Belief, items: Sequence[Item]) -> set[Item]:
         return set()
     tied = {(x.owner, pose) for x in items for pose, _ in x.ties}
     spans = {x: x.unsure for x in unsure if x.unsure and (x.owner, x.unsure[1]) not in tied}
-    owners = _felt(belief, spans)
+    owners = _felt(belief, spans, SIGMAS_IF_LOST)
     felt = [((x.owner, first), (x.owner, last)) for x, (first, last) in spans.items() if x.owner in owners]
     return {
         item
@@ -44,10 +46,10 @@ def unsurely_tied(belief: Belief, items: Sequence[Item]) -> set[int]:
     unsure = [x for x in items if x.unsure]
     tied = {(x.owner, pose) for x in items for pose, _ in x.ties} if unsure else ()
     owners = {x.owner for x in unsure if x.unsure and (x.owner, x.unsure[1]) in tied}
-    return _felt(belief, (x for x in unsure if x.owner in owners))
+    return _felt(belief, (x for x in unsure if x.owner in owners), SIGMAS)
 
 
-def _felt(belief: Belief, unsure: Iterable[Item]) -> set[int]:
+def _felt(belief: Belief, unsure: Iterable[Item], sigmas: float) -> set[int]:
     """The owners for which that move may be too large in a tag, or in another robot's pose."""
     cuts = defaultdict[int, list[list[Key]]](list)  # In raw pieces: the last pose, and what it is given.
     hung = defaultdict[int, dict[int, dict[Claim, Floats]]](dict)  # By the last pose.
@@ -62,9 +64,9 @@ def _felt(belief: Belief, unsure: Iterable[Item]) -> set[int]:
             row: list[Key] = [factor.anchor, *factor.poses, (owner, item.unsure[0] - 1), *factor.landmarks]
             cuts[owner].append([key for key in row if belief.frame_of(key) == frame])
     sways = {owner: belief.sway({}, owner, cuts[owner], hung[owner].values()) for owner in {*cuts, *hung}}
-    return {owner for owner, sway in sways.items() if breaks_promise(sway)}
+    return {owner for owner, sway in sways.items() if breaks_promise(sway, sigmas)}
 
 
-def breaks_promise(sway: Sway) -> bool:
+def breaks_promise(sway: Sway, sigmas: float) -> bool:
     """Given what one sigma of a move by unknown path does to the answers."""
-    return not (_SIGMAS * sway.sigma_m < _PROMISED_M and _SIGMAS * sway.sigma_rad < _PROMISED_RAD)
+    return not (sigmas * sway.sigma_m < _PROMISED_M and sigmas * sway.sigma_rad < _PROMISED_RAD)
