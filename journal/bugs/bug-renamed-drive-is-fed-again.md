@@ -1,0 +1,11 @@
+# A renamed drive is fed to its old id again, and counts twice
+
+**Found by** a tester, a model, on real processes. A fleet of `up --robots 2` has had a further shift. Robot 1 is renamed to 2 with `--from 0`, its folder is moved, and the fleet
+continues with `--from` and one more robot, as the manual says. The old id is fed its whole log again from `earlier/`. Every robot counts the 1,639 measurements under both ids,
+and says "settled" with sigmas that are 0.78 of the batch's. That doesn't happen if the fleet has no copy of the log.
+
+An operator can be led to do the same by hand. A backup from before the rename stalls, and its status says "empty its folder, and post the same measurements as before". Those are acknowledged, and count twice.
+
+**Cause.** `Succession._read` takes a disk that was renamed for one that was lost. Nor does a robot or a holder notice that a new life of the old id has the same log as the life that moved.
+
+**Open.** `test_a_renamed_drive_is_not_fed_to_its_old_id_again` and `test_a_renamed_drive_counts_once_if_it_is_posted_to_its_old_id` show it, as expected failures.

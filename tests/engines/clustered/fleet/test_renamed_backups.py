@@ -1,0 +1,69 @@
+"""A backup is renamed before it has heard what its vehicle did later. See journal/bugs."""
+
+import contextlib
+
+from driftmap.model.errors import InputError
+from driftmap.model.source import FaultEvent
+from tests.engines.clustered.fleet.table import Logs, Table
+from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, drive, new_id_is_unused  # noqa: F401
+from tests.open_bugs import open_bug_with_control
+
+PEER, SPARE_ID = 1, 8
+
+
+def held_of(table, *robots):
+    included = table.included(PEER)
+    return sum(last + 1 - first for robot in robots for first, last in included.get(robot, []))
+
+
+def start_as(table, new_id, first):
+    """Unless that is refused."""
+    with contextlib.suppress(InputError):
+        table.rename(0, new_id, first)
+        table.restart(new_id)
+    table.run_for(30.0)
+
+
+@open_bug_with_control("the peer has lost", "bug-renamed-backup-erases-the-first-drive")
+def test_renaming_a_backup_costs_the_first_drive_nothing(trigger):
+    swap = Swap(backup="stopped")
+    start_as(swap.table, NEW_ID, 0 if trigger else swap.kept)
+    held = held_of(swap.table, 0, NEW_ID)
+    assert held <= len(swap.first)
+    assert held == len(swap.first), f"the peer has lost {len(swap.first) - held} measurements"
+
+
+@open_bug_with_control("the drive counts twice", "bug-backup-renamed-again")
+def test_a_backup_from_before_a_rename_counts_once_under_a_third_id(trigger, monkeypatch):
+    """In the control the backup hears of the first rename before its own."""
+    monkeypatch.setattr(Logs, "faults", lambda _: [FaultEvent(0.0, x, "kill") for x in (NEW_ID, SPARE_ID)])
+    log = drive(200, 1)
+    table = Table({0: log, PEER: drive(100, 2, 10.0), NEW_ID: [], SPARE_ID: []}).rest()
+    table.kill(0)
+    disk = table.backup(0)
+    start_as(table, NEW_ID, 0)
+    table.kill(NEW_ID)
+    table.restore(0, disk)
+    if not trigger:
+        table.hosts[0].dead = False
+        table.restart(0)
+        table.run_for(10.0)
+    start_as(table, SPARE_ID, 0)
+    held = held_of(table, 0, NEW_ID, SPARE_ID)
+    assert held >= len(log)
+    assert held == len(log), "the drive counts twice"
+
+
+@open_bug_with_control("the drive counts twice", "bug-renamed-drive-is-fed-again")
+def test_a_renamed_drive_counts_once_if_it_is_posted_to_its_old_id(trigger):
+    log = drive(200, 1)
+    table = Table({0: log, PEER: drive(100, 2, 10.0), NEW_ID: []}).rest()
+    if trigger:
+        start_as(table, NEW_ID, 0)
+        table.hosts[0].dead = False
+    table.wipe(0)
+    table.restart(0)
+    table.run_for(30.0)
+    held = held_of(table, 0, NEW_ID)
+    assert held >= len(log)
+    assert held == len(log), "the drive counts twice"
