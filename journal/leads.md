@@ -37,5 +37,4 @@ None of these has been traced, and most were seen once or only read.
 - A late camera in 3D is missed when its log is played ten times as fast, and found at its own pace.
 - A slippery floor is slow because each solve drafts many pieces of path again, in `Path.drafts`, and not because of the search for outliers.
 - `export` waits 120 s for a robot that is paused on another machine.
-- A recording that was converted from a drawing in degrees, saved again, is still refused as another grid.
 - The audit skips any leg for which `clearance` raises `InputError`, so a client that refused every leg would go unjudged.
