@@ -1,10 +1,13 @@
-# An old disk gives poses whose late sightings it has lost
+# An old disk gives poses that lost late sightings would move
 
 **Found by** a tester, a model, on real processes.
 
-**How it showed.** A robot posted four sightings in five 10 s late. It then got an old disk, and was not fed again. It said "settled", and its evidence had the whole drive.
-Its poses were up to 46 mm and 7.3 mrad from the batch solution. With no late sightings they were within 0.4 mm.
+**How it showed.** Most sightings were posted 10 s late. The robot then got an old disk, and was not fed again. It said "settled", with poses 46 mm from the batch solution of its evidence.
 
-**Cause.** By reading, `Poses._last_sure` leaves out only the poses that are correlated with the log's last one. A lost sighting may belong to any earlier pose, which is then worked out without it.
+**Cause.** It left out the poses that move with the last one of its log, as if all that it had lost lay beyond that. But the lost sightings were of its last hundred poses.
 
-**Open.** `test_an_old_disk_gives_no_pose_whose_late_sightings_it_has_lost` in `tests/verdicts/test_late_and_odd_posts.py` is an expected failure.
+**Fix.** Each life says in its state by how many poses its sightings and tilts have been late, and the last `seq` of any. A short log leaves out that many more. Going by the lateness in its own log would need no new field, but would miss a delay that began after the backup.
+
+**Cost.** A few bytes in the states of a robot with late readings. One very late sighting hides as many poses until the log is posted again. States of earlier releases lack the field.
+
+**Test.** `test_no_pose_is_given_that_lost_late_sightings_would_move`.

@@ -16,7 +16,7 @@ from driftmap.audit.solving.problem import MINE
 from driftmap.audit.streamed.condense import own_problem
 from driftmap.audit.tables import TO_PEERS
 from driftmap.model.answers import Snapshot
-from driftmap.model.measurements import Odometry, dimension_of
+from driftmap.model.measurements import Odometry, Sighting, Tilt, dimension_of
 from driftmap.model.ranges import merged, without
 from driftmap.model.source import Truth
 from driftmap.robot.admission import MAX_ID
@@ -52,6 +52,10 @@ class ForgivingAuditor(Auditor):
         on_disk = self._fleet.acknowledged[snapshot.robot]
         held = islice(self._fleet.source.measurements(snapshot.robot), on_disk + 1)
         poses = [m.to for m in held if isinstance(m, Odometry)]
+        lost = self._fleet.source.measurements(snapshot.robot, on_disk + 1)
+        used = islice(lost, lasts_of(snapshot.evidence)[snapshot.robot] - on_disk)
+        first_seen = min((m.pose for m in used if isinstance(m, Sighting | Tilt)), default=MAX_ID)
+        poses = [pose for pose in poses if pose <= first_seen]  # What it has lost may have been posted late.
         owed = poses[: max(len(poses) - min(self._swayed(snapshot, on_disk), _MOST_SWAYED), 0)]
         return bool(np.count_nonzero(snapshot.poses.ids <= max(owed, default=-1)) >= len(owed) // POSE_STEP)
 

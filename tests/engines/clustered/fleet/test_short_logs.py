@@ -143,3 +143,17 @@ def test_a_mild_closure_just_beyond_the_guard_is_used():
     table = closed(cut_short(Table(logs).rest(), 1, 199), 199, sigma=[0.03, 0.03, 0.006])
     assert table.status(0).left_out == [], "the closure is left out"
     assert_exact(table.rest(), 0.01, 0.001)
+
+
+@pytest.mark.parametrize("from_pose", [0, 360], ids=["always", "only in what is lost"])
+def test_no_pose_is_given_that_lost_late_sightings_would_move(from_pose):
+    def posted_after(m):
+        is_late = isinstance(m, Sighting) and m.pose >= from_pose and m.pose % 5
+        return m.to if hasattr(m, "to") else m.pose + 150 * bool(is_late)
+
+    log = renumbered(sorted(located(700, 1, scale=2), key=posted_after))
+    table = cut_short(Table({0: [], 1: log}).rest(), 1, 500).rest()
+    given = table.engine(1).poses(0, 500, 1)
+    errors = given.means - solved({1: log}).poses(1).means[given.ids]
+    assert np.hypot(*errors.T[:2]).max() < 0.003 and np.abs(errors[:, 2]).max() < 3e-4
+    assert given.ids[-1] > 250
