@@ -22,6 +22,7 @@ from tests.verdicts.mines import (
 from tests.verdicts.told import (
     MISSED,
     played,
+    worst_sigmas,
 )
 
 
@@ -48,6 +49,38 @@ def test_a_hundred_ranges_refute_a_false_survey():
     for robot in 0, 1:
         mine.drive(robot, [go(60, 1.2)], camera, start_m=60 * robot, left_m=0.4 * robot)
     played(mine).require_covered()
+
+
+def short_drive(dim, camera, prior=True):
+    mine = Mine(66, 30, dim, bend=0.08).hang_tags()
+    mine.drive(0, [go(30, 1.5)], Wheels(0.005, 0.001), camera, hz=4, prior=prior)
+    return mine
+
+
+def test_a_rough_camera_refutes_one_of_two_surveys_that_leave_it_in_a_local_frame():
+    mine = short_drive(3, Camera(0.3, 0.05, every=5), prior=False)
+    mine.survey(1)
+    mine.survey(4, off_m=(mine.tags[4] - mine.tags[1]) / 12)
+    assert worst_sigmas(played(mine).snapshot.landmarks, mine.tags) < 5, MISSED
+
+
+def test_a_false_prior_that_passes_for_a_long_tail_is_covered():
+    mine = short_drive(2, Camera(0.3, 0.05, every=3))
+    for tag in range(len(mine.tags)):
+        mine.survey(tag)
+    mine.of_kind("pose_prior")[0]["value"][0] += 0.3
+    played(mine).require_covered()
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_two_surveys_whose_labels_are_swapped_lose_to_a_prior(dim):
+    mine = short_drive(dim, Camera())
+    for tag, label in (1, 4), (4, 1):
+        mine.survey(tag).update(landmark=label, false=True)
+    told = played(mine)
+    told.require_kept("pose_prior")
+    told.require_covered()
+    told.require_narrow()
 
 
 @pytest.mark.parametrize("glitch", [(0, 0, 0.3), (0, 0, -2.0), (0, 2.0, 0)])

@@ -9,6 +9,7 @@ goes out, it is one mistake against one, and error bars cover that selection's p
 from collections.abc import Callable
 from dataclasses import replace
 from functools import cached_property
+from itertools import permutations
 
 import numpy as np
 
@@ -39,11 +40,15 @@ def with_other_sides(problem: Problem, select: Callable[[Problem], Verdicts]) ->
     torn = {x for each in selection.conflicts for x in each.kept if _is_anchor(x)}
     if not (in_question := [*losers.values(), *map(holds.around, torn)]):
         return verdicts
+    anchors = holds.unchecked(np.concatenate(in_question))
+    if swapped := _swapped(problem, select, anchors, out):
+        selection, refuted = with_other_sides(_without(problem, swapped), select)
+        return selection, refuted | {*swapped}
     conflicts, moves = [*selection.conflicts], list[Floats]()
-    for tries, anchor in enumerate(holds.unchecked(np.concatenate(in_question))):
+    for tries, anchor in enumerate(anchors):
         if not effort.may_try("unchecked anchors", is_within_bound=tries < _MOST_TRIES):
             break
-        other = select(Problem(problem.group, [x for x in problem.claims if x.name != anchor.name]))
+        other = select(_without(problem, [anchor]))
         still = _rejected(problem, other)
         came = [x for x in losers if x not in still and _counts_against(x, anchor, other[0].disputed)]
         is_even = len(still - out) < len(came) and other[0].disputed <= selection.disputed
@@ -55,6 +60,31 @@ def with_other_sides(problem: Problem, select: Callable[[Problem], Verdicts]) ->
         return verdicts
     others = OtherAnswers(selection.solution, inliers.frames, [], [], moves).joined(selection.others)
     return replace(selection, conflicts=conflicts, others=others), refuted
+
+
+def _swapped(
+    problem: Problem, select: Callable[[Problem], Verdicts], anchors: list[Claim], out: set[Claim]
+) -> list[Claim]:
+    """Two surveys that have beaten another anchor, if all three fit once the two exchange their tags.
+
+    Swapped labels are one mistake, and such surveys always agree on the distance between them.
+    """
+    surveys = [(claim, x) for claim in anchors if (x := claim.factor) and x.landmarks]
+    beaten = {*filter(_is_anchor, out)}
+    if len(surveys) != 2 or not beaten or not effort.may_try("swapped surveys"):
+        return []
+    mended = [
+        replace(claim, factor=replace(own, landmarks=other.landmarks))
+        for (claim, own), (_, other) in permutations(surveys)
+    ]
+    trial = Problem(problem.group, _without(problem, mended).claims + mended)
+    still = _rejected(trial, select(trial))
+    return [claim for claim, _ in surveys] if still < out and not beaten <= still else []
+
+
+def _without(problem: Problem, claims: list[Claim]) -> Problem:
+    names = {claim.name for claim in claims}
+    return Problem(problem.group, [claim for claim in problem.claims if claim.name not in names])
 
 
 def _is_anchor(claim: Claim) -> bool:

@@ -98,13 +98,24 @@ def tracks_of(
     end_node[hung.ends[rigid]] = end_node[hung.meant[rigid]]
     orphans = singles[body[end_node[singles]] == NOWHERE]
     doubted = problem.of_kind(Kind.DOUBTFUL)[problem.end_claim[orphans]]
-    order = doubted, np.isin(orphans, deposed), ends.anchor[orphans] != 0, ends.sigma_m[orphans]
+    is_late = np.isin(orphans, deposed) | _are_stood_for(ends, orphans)
+    order = doubted, is_late, ends.anchor[orphans] != 0, ends.sigma_m[orphans]
     leaders = orphans[forest.firsts(end_node[orphans], *order)]
     body[end_node[leaders]] = body[ends.anchor[leaders]]
     partner = np.where(partner == node[extra], landmark[extra], partner)
     meant = dict(_taken_from(problem, seen))
     end_node[ints(meant)] = end_node[ints(meant.values())]
     return Tracks(end_node, body, landmark[extra], partner, ints(meant)), leaders
+
+
+def _are_stood_for(ends: Ends, orphans: Ints) -> Bools:
+    """The surveys that an axle repeats in a local frame. If they led, the repeats would go untested."""
+    problem, is_survey = ends.problem, ends.anchor[orphans] == 0
+    if not is_survey.any():
+        return is_survey
+    axles = problem.end_start[ints(at for at, claim in enumerate(problem.claims) if claim.has_mine_axes)]
+    repeats = orphans[np.isin(ends.anchor[orphans], problem.end_node[axles])]
+    return is_survey & np.isin(problem.end_node[orphans], problem.end_node[repeats])
 
 
 def _taken_from(problem: Problem, seen: Ints) -> Iterator[tuple[int, int]]:
