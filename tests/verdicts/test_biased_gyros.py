@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import (
     Camera,
     Mine,
@@ -12,14 +12,12 @@ from tests.verdicts.mines import (
     there_and_back,
 )
 from tests.verdicts.told import (
-    MISSED,
-    REJECTED,
     played,
     require_bound,
 )
 
 
-@open_bug_with_control(MISSED, "nothing is widened until the robot is sure of the bias")
+@with_control
 def test_a_minute_among_tags_has_a_gyros_bias_covered(trigger):
     mine = Mine(3, 160, bend=0.02).hang_tags(8, last_m=60)
     mine.drive(0, [go(150, 1)], Wheels(bias_deg_s=0.1 if trigger else 0))
@@ -35,7 +33,7 @@ def test_a_gyros_bias_shows_at_100_poses_a_second(trigger):
     played(mine).require_covered(4.5)
 
 
-@open_bug_with_control(REJECTED, "its owner finds only two thirds of the bias")
+@with_control
 def test_a_quiet_gyros_bias_costs_no_true_prior(trigger):
     mine, bias_deg_s = Mine(0, 60).hang_tags(), 0.3 if trigger else 0
     for robot, own_deg_s in enumerate([bias_deg_s, 0]):

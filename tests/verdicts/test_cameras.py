@@ -100,7 +100,7 @@ def test_a_camera_that_gives_only_zeros_costs_no_true_step(trigger):
     told.require_covered(6)
 
 
-@open_bug_with_control(MISSED, "neither its rough wheels nor the few shared tags make it sure of the size")
+@with_control
 def test_a_wrong_tag_size_is_covered_on_a_robot_that_shares_little_ground(trigger):
     mine, camera = Mine(0, 60).hang_tags(), Camera(scale=1.025 if trigger else 1)
     mine.drive(0, [cruise(4, 1)], hz=10)
@@ -120,3 +120,12 @@ def test_error_bars_allow_for_noise_that_lasts_from_look_to_look(trigger):
             each["value"] = (each["value"] + error * each["sigma"]).tolist()
     share = np.mean(played(mine).nearby_sigmas(range(20, 800, 20)) < 2.45)
     assert share > 0.8, f"{MISSED}: ellipses hold {share:.0%}"
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_a_lag_that_is_found_later_covers_the_map_of_a_prior_taken_in_motion(seed):
+    mine = Mine(seed, 150).hang_tags()
+    mine.drive(0, [cruise(50, 2.5), stop(2), go(10, 2)], Camera(every=2, lag_poses=1), hz=10, prior=False)
+    later = [each for each in mine.measurements[0] if each.get("from", each.get("pose")) > 1]
+    mine.measurements[0] = [mine.prior(0, 2), *later]  # So every sighting is equally late.
+    played(mine).require_covered(4)

@@ -6,7 +6,7 @@ import numpy as np
 
 from driftmap.formats import open_source
 from tests.engines.clustered.fleet.table import Table, logs_in
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import (
     Mine,
     Wheels,
@@ -63,7 +63,7 @@ def straight_shift(folder, seed, settings):
     return open_source(folder / "mine.toml", robots=1, seed=seed, overrides=rates | settings)
 
 
-@open_bug_with_control(MISSED, "a sum keeps the calibration that was known when it was made")
+@with_control
 def test_a_gyros_bias_that_is_found_late_is_covered_in_earlier_sums(tmp_path, trigger):
     settings = {"control.survey": "portal", "noise.heading_bias": 0.00175 if trigger else 0}
     source = straight_shift(tmp_path, 4, settings)
@@ -71,7 +71,7 @@ def test_a_gyros_bias_that_is_found_late_is_covered_in_earlier_sums(tmp_path, tr
     assert worst_sigmas(tags, source.truth([]).landmarks) < 4.8, MISSED
 
 
-@open_bug_with_control("the camera is blamed", "it is compared with a map that the wheels have stretched")
+@with_control
 def test_long_wheels_are_not_blamed_on_a_sound_camera(tmp_path, trigger):
     settings = {"tags.untagged": 0.3, "control.survey_spacing_m": 100}
     source = straight_shift(tmp_path, 0, settings | {"noise.odometry_scale": 1.01 if trigger else 1})

@@ -25,12 +25,12 @@ def likely_errors(group: Group) -> Floats:
     return np.array([0.02, *[0.02] * 2 * (group.dim - 2), *[0.4] * (group.dof - group.dim), 1.0])
 
 
-def spreads_for(group: Group, moments: Floats) -> Floats:
-    """The same, but as large as any error that a fit shows. A longer step has more of a gyro's bias.
+def spreads_for(group: Group, moments: Floats, least: Floats | float = 0.0) -> Floats:
+    """The same, but as large as any error that a fit shows.
 
-    The χ² at the errors θ is [θ, 1] · moments · [θ, 1].
+    The χ² at the errors θ is [θ, 1] · moments · [θ, 1]. None is below the `least`.
     """
-    spreads = likely_errors(group)
+    spreads = likely_errors(group).clip(least)
     for _ in range(2):
         errors = np.abs(regular.solve(moments[:-1, :-1] + np.diag(spreads**-2), moments[:-1, -1]))
         if not (errors > spreads)[:LAG].any():
@@ -73,11 +73,21 @@ class Calibration(NamedTuple):
         return self.since > other.since or other.yaw_sigma > (2 if other.is_sure else 1.2) * self.yaw_sigma
 
 
+class Hindsight(NamedTuple):
+    """The bias that the first terms of a run have, beyond that which their owner knew of and stated."""
+
+    run: int  # The number of its first pose.
+    terms: int  # How many it speaks for.
+    rows: bytes  # See `wire.calibrations.hindsight_rows`.
+
+
 class Camera(NamedTuple):
-    """What its owner has found, for all its path."""
+    """What its owner has found of it, for all its path; and of its other sensors, too late for its terms."""
 
     stretch: float = 0.0  # The share by which it sees every tag too far.
     lag: float = 0.0
+    held_back: tuple[float, ...] = ()  # The most that the lag does so to a pose with a prior, in its tangent.
+    hindsights: tuple[Hindsight, ...] = ()
 
 
 SOUND_CAMERA = Camera()
@@ -97,3 +107,4 @@ class Stretch(NamedTuple):
     robot: int
     share: float
     parts: dict[tuple[int, ...], float]  # By the name of a table's claim: its part of those measurements.
+    held_back: tuple[float, ...] = ()  # As in its `Camera`.

@@ -69,6 +69,9 @@ class Solution:
     sigma: Covariance
     converged: bool
     lost: Ints  # Slots that have no pivot.
+    calibrated: Floats | None = (
+        None  # The values without the errors that owners state, if those were solved for.
+    )
 
     @property
     def loose(self) -> Ints:

@@ -111,6 +111,7 @@ class Miscalibration:
     ) -> None:
         """`with_places`, it goes by the gaps between tags' two places too."""
         lineariser, problem, noise = solution.lineariser, solution.problem, overall_scale(solution)
+        late, stretches = [x for x in stretches if x.held_back], [x for x in stretches if x.share]
         starts, columns, entries = lineariser.information
         self._solution, self._used, size = solution, lineariser.used, len(lineariser.used)
         self._upper = csr_array((entries, columns, starts), shape=(size, size))
@@ -155,6 +156,8 @@ class Miscalibration:
             information[pair] += weights
         scores[at] -= strains
         self._seen = _Seen(information / noise, scores / noise, kinds, owned.is_sure or bool(stretched))
+        if solution.calibrated is not None and not (self._noisy or self._excess.any() or stretched):
+            moves[:, -1] = _moved_from(solution.calibrated, solution)
         self._stated, self._offsets, self._row_bias = stated, offsets, flaws[:, 0]
         self._slopes, self._noise, self._authors = moves, noise, sums.authors
         self._summed_at = dict(zip(suspects.tolist(), at.tolist(), strict=True))
@@ -181,6 +184,9 @@ class Miscalibration:
             for each, of_sums in zip(doubts, sums.bias.T, strict=True):
                 each[first:, 0] += of_sums
             loads = self._jacobian.T @ np.hstack(doubts)[:, len(doubts) == 1 :]
+            self.moves = np.hstack([self.moves, solution.sigma.times(loads)])
+        if late:
+            loads = np.column_stack([_lag_against_priors(solution, each) for each in late])
             self.moves = np.hstack([self.moves, solution.sigma.times(loads)])
 
     def marginals(self, noise_scale: float) -> Marginals:
@@ -263,6 +269,30 @@ class Miscalibration:
         """Λ times each column."""
         offsets, used = offsets * self._used[:, None], self._used[:, None]
         return (self._upper @ offsets + self._upper.T @ offsets - self._diagonal[:, None] * offsets) * used
+
+
+def _lag_against_priors(solution: Solution, late: Stretch) -> Floats:
+    """The η by which that robot's priors pull its poses ahead of where its camera has them, by slot."""
+    problem, ends = solution.problem, solution.problem.pose_ends
+    claims, nodes = problem.end_claim[ends], problem.end_node[ends]
+    is_own = np.array([robot == late.robot for robot, _ in problem.keys.poses])
+    is_prior = (problem.anchor[claims] == 0) & solution.inside[claims] & is_own[nodes]
+    moves = np.zeros((problem.node_count, problem.group.dof))
+    moves[nodes[is_prior]] = late.held_back
+    if not is_prior.any():
+        return moves.ravel()
+    jacobian = solution.whitened(claims[is_prior])[0]
+    return np.asarray(jacobian.T @ (jacobian @ moves.ravel()))
+
+
+def _moved_from(values: Floats, solution: Solution) -> Floats:
+    """By slot. First order won't do where a bias curls a tunnel up, or buckles it between two surveys."""
+    group, poses, now = solution.problem.group, solution.problem.pose_count, solution.values
+    moves = np.zeros((len(now), group.dof))
+    moves[:poses, group.dim :] = -group.difference(now[:poses], values[:poses])[:, group.dim :]
+    moves[:poses, : group.dim] = -group.to_local(now[:poses], values[:poses, : group.dim])
+    moves[poses:, : group.dim] = (now - values)[poses:, : group.dim]
+    return moves.ravel()
 
 
 def _stretched(

@@ -32,7 +32,8 @@ def admitted(problem: Problem) -> Admitted:
     sure = float(max(of_sums, of_raw))
     least = min(sure / _COMMON, 1.0) ** 0.5
     standing = flaws[:, 2] / np.where(held != 0, held, np.inf)
-    flaws[:, 0] *= np.where(standing > 0, 1.0, np.sqrt(np.abs(standing)).clip(least, 1))
+    is_sure = (standing > 0) | (held == 0)  # Only a sure owner's hindsight has a bias and no information.
+    flaws[:, 0] *= np.where(is_sure, 1.0, np.sqrt(np.abs(standing)).clip(least, 1))
     flaws[:, 2] *= standing > 0
     return Admitted(flaws, _errors(problem, eras, least), eras, sure > 0, sure > _COMMON)
 

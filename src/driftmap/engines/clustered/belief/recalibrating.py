@@ -7,26 +7,30 @@ shows at a change of speed, or in closures. Both are published, so that they cou
 
 from collections import Counter
 from collections.abc import Mapping
+from math import dist, hypot
 
 import numpy as np
 
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.evidence.evidence import Choice
 from driftmap.engines.clustered.path.calibration_pool import Pool
+from driftmap.engines.clustered.path.lags import lags_of
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.calibration import LAG, WHEELS, Camera, Stretch
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import ints
 from driftmap.model.beliefs import SensorError
 from driftmap.outliers.belief import Belief
 
 _SURE_SIGMAS = 4.5
 _CLOSURE_POSES, _FEWEST = 3200, 3  # The newest, whose closures may show a lag, and how many that takes.
+_MOST_BLOCKS = 4  # Whose priors are looked at.
 _NEWS = 0.25  # Of an error. A smaller change in it is not published.
 
 
 def camera_of(pool: Pool, belief: Belief, said: Camera, store: Store, forces: Forces) -> Camera:
     """As it has `said`, unless there is news."""
-    known, (stretch, lag) = pool.calibration, said
+    known, stretch, lag = pool.calibration, said.stretch, said.lag
     # A stretch never shrinks, since a repair leaves the earlier path as it is.
     if known.is_sure and abs(known.errors[WHEELS]) > abs(stretch) and _blames_camera(pool, belief):
         stretch = _revised(stretch, round(float(-known.errors[WHEELS]), 4))
@@ -36,7 +40,20 @@ def camera_of(pool: Pool, belief: Belief, said: Camera, store: Store, forces: Fo
         lag = _revised(lag, round(shown, 4))
     elif lag and pool.bounds(0 * known.errors)[LAG] < abs(lag) / 2:
         lag = 0.0
-    return Camera(stretch, lag)
+    held_back = _held_back(store, lag)
+    if held_back and said.held_back and dist(held_back, said.held_back) < _NEWS * hypot(*held_back):
+        held_back = said.held_back
+    return said._replace(stretch=stretch, lag=lag, held_back=held_back)
+
+
+def _held_back(store: Store, lag: float) -> tuple[float, ...]:
+    """A prior holds its pose in place, so there the lag moves the whole map ahead instead."""
+    blocks = [block for block in store.blocks if block.priors] if lag else []
+    chains = (store.chain(x.first, x.end) for x in blocks[:: 1 + len(blocks) // _MOST_BLOCKS])
+    if not len(poses := np.unique(ints(prior.pose for chain in chains for prior in store.priors_on(chain)))):
+        return ()
+    moves = lags_of(store, lag, poses)
+    return tuple(round(x, 4) + 0.0 for x in moves[np.linalg.norm(moves, axis=1).argmax()].tolist())
 
 
 def report_of(pool: Pool, store: Store, camera: Camera) -> dict[str, SensorError]:
@@ -47,7 +64,7 @@ def report_of(pool: Pool, store: Store, camera: Camera) -> dict[str, SensorError
 
 
 def stretches_in(choice: Choice, cameras: Mapping[int, Camera]) -> list[Stretch]:
-    if not (wrong := {robot: each.stretch for robot, each in sorted(cameras.items()) if each.stretch}):
+    if not (wrong := {robot: x for robot, x in sorted(cameras.items()) if x.stretch or x.held_back}):
         return []
     totals, own = Counter[tuple[int, ...]](), {robot: Counter[tuple[int, ...]]() for robot in wrong}
     for _, account, claims, _ in choice.parts:
@@ -56,7 +73,8 @@ def stretches_in(choice: Choice, cameras: Mapping[int, Camera]) -> list[Stretch]
             totals[name] += int((sizes := lasts - firsts + 1).sum())
             for robot in wrong:
                 own[robot][name] += int(sizes[robots == robot].sum())
-    return [Stretch(x, wrong[x], {name: n / totals[name] for name, n in own[x].items() if n}) for x in wrong]
+    parts = {x: {name: n / totals[name] for name, n in own[x].items() if n} for x in wrong}
+    return [Stretch(robot, x.stretch, parts[robot], x.held_back) for robot, x in wrong.items()]
 
 
 def _revised(said: float, found: float) -> float:
@@ -97,15 +115,19 @@ def _lag_by_closures(pool: Pool, belief: Belief, store: Store, forces: Forces) -
 def _blames_camera(pool: Pool, belief: Belief) -> bool:
     """Whether its gaps are off the map's as its camera is off its wheels: all together, or any one.
 
-    The map has followed it part of the way, except to a disputed tag. That may also have moved.
+    The map has followed it part of the way, except to a disputed tag. That may also have moved, but hardly
+    by just as much.
     """
     stretch, scores, weights = -pool.calibration.errors[WHEELS], [], []
     gaps = (pair for each in pool.shown for pair in enumerate(each.gaps)) if pool.shows(WHEELS) else ()
     for n, (tags, length_m, variance) in gaps:
-        if (not n or belief.disputed.issuperset(tags)) and (believed := belief.gap(*tags)):
+        disputed = len(belief.disputed.intersection(tags))
+        if (not n or disputed) and (believed := belief.gap(*tags)):
             sigma_m = np.copysign((variance + believed[1]) ** 0.5, stretch)
             score, whole = (length_m - believed[0]) / sigma_m, stretch * length_m / sigma_m
-            if belief.disputed.isdisjoint(tags) or whole / 2 < score < 2 * whole:
+            if n and disputed == 1 and abs(score - whole) > _SURE_SIGMAS:
+                continue
+            if not disputed or whole / 2 < score < 2 * whole:
                 scores.append(score)
                 weights.append(whole)
     return bool(scores) and max(np.dot(scores, weights) / np.linalg.norm(weights), *scores) > _SURE_SIGMAS

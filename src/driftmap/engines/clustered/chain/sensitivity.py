@@ -46,6 +46,7 @@ class Sensitivity:
 
     fit: Fit
     variance: float = 1.0  # Of its steps, over that which they state. A gyro's bias is in stated sigmas.
+    sizes: Floats | None = None  # By pose and error, if the steps' and tilts' errors vary along the chain.
 
     @cached_property
     def moves(self) -> Floats:
@@ -76,7 +77,7 @@ class Sensitivity:
         errors = np.zeros((*roots.shape[:2], len(likely_errors(self.fit.chain.group))))
         errors[:, :dim, WHEELS] = self.moves[:, :dim]
         errors[:, dim:, GYRO[dim]] = turns * self.sigmas[:, dim:, None] / self.variance**0.5
-        return errors
+        return errors if self.sizes is None else errors * self.sizes[1:, None]
 
     @cached_property
     def _loads(self) -> tuple[Floats, Floats, Floats, Floats]:
@@ -92,6 +93,8 @@ class Sensitivity:
             views, places, tracks = fit.views
             tilts, at = views[is_tilt := tracks == len(fit.points), :2], TILT[3]
             loads = tilts.mT @ tilts[..., 3:5]
+            if self.sizes is not None:
+                loads *= self.sizes[places[is_tilt], None, at]
             np.add.at(on_poses[..., at], places[is_tilt], loads[:, :6])
             moments[at, at], on_shape[-3:, at], moments[-1, at] = (
                 loads[:, rows].sum(axis=0) for rows in (slice(3, 5), slice(6, 9), 9)

@@ -51,7 +51,7 @@ class Reporting:
             seq = int(step[0]) if len(step) else path.seq_of(pose)
             taken_s = path.taken_s(seq) + path.times.stepped_s(seq, path.last_seq + 1)  # By today's clock.
             bare = Whereabouts(pose, self._time_of(pose), int(taken_s * TICKS_PER_S))
-            lag = lags_of(path.store, issued, self._camera.lag, np.array([pose]))
+            lag = lags_of(path.store, self._camera.lag, np.array([pose]))
             self._made = (
                 basis,
                 located(path.store, issued, view, bare, cover + lag.T @ lag, self._camera.stretch),

@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Iterator, MutableMapping
 from contextlib import suppress
 from dataclasses import replace
-from itertools import groupby, islice, pairwise, takewhile
+from itertools import groupby, pairwise, takewhile
 from operator import itemgetter
 
 import msgspec
@@ -30,7 +30,7 @@ from driftmap.engines.clustered.path.calibration_pool import (
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.jitter import VARIANCES, gains_by_priors, jitter_of
 from driftmap.engines.clustered.path.screening import screening
-from driftmap.engines.clustered.path.store import Block, Store
+from driftmap.engines.clustered.path.store import BLOCK_STEPS, Store
 from driftmap.engines.clustered.path.tilts import up_by_prior
 from driftmap.gaussian import regular
 from driftmap.gaussian.calibration import LAG, Calibration, likely_errors
@@ -68,14 +68,16 @@ def pool_at(
     """
     runs, count = list[Pool](), 0
     for start, spans in groupby(_spans_behind(store, store.block_of(number)), itemgetter(0)):
-        found = filter(None, (_of_span(store, issued, span, screened, false) for _, span in spans))
-        tagged = list(islice(found, _SPANS - count))
-        since = store.blocks[start].anchor if start else 0
-        if runs and not tagged:  # Nothing says that its sensors were other than the next run's.
+        shown, before, since = list[Shown](), count, store.blocks[start].anchor if start else 0
+        for _, span in spans:
+            shown += (more := _of_span(store, issued, span, screened, false))
+            if (count := count + _has_fits(more)) == _SPANS:
+                break
+        if runs and count == before:  # Nothing says that its sensors were other than the next run's.
             runs[-1] = replace(runs[-1], since=since)
         else:
-            runs.append(Pool(store.group, [shown for span in tagged for shown in span], since))
-        if (count := count + len(tagged)) == _SPANS:
+            runs.append(Pool(store.group, shown, since, store.step_s(store.blocks[start].end)))
+        if count == _SPANS:
             break
     return pooled(runs)
 
@@ -91,7 +93,7 @@ def _spans_behind(store: Store, block: int) -> Iterator[tuple[int, slice]]:
     left = _REACH
     while left and block >= 0:
         start = store.block_of(store.run_of(store.blocks[block].end)[0])
-        block_s = max(store.seconds_of(start), _SPAN_S / _MOST_BLOCKS)
+        block_s = max(BLOCK_STEPS * store.step_s(store.blocks[start].end), _SPAN_S / _MOST_BLOCKS)
         width = max(round(_SPAN_S / block_s), _FEWEST_BLOCKS)
         firsts = range(start, block + 1, width)[::-1][:left]
         yield from ((start, slice(first, first + width)) for first in firsts)
@@ -100,7 +102,9 @@ def _spans_behind(store: Store, block: int) -> Iterator[tuple[int, slice]]:
 
 def note(store: Store) -> dict[bytes, bytes]:
     """What the newest spans have shown, so that a restart need not read them again."""
-    oldest = min(sorted(at for at, (_, shown) in store.calibrations.items() if shown)[-_SPANS:], default=0)
+    oldest = min(
+        sorted(at for at, (_, shown) in store.calibrations.items() if _has_fits(shown))[-_SPANS:], default=0
+    )
     kept = sorted(item for item in store.calibrations.items() if item[0] >= oldest)
     spans = [(first, basis, shown) for first, (basis, shown) in kept]
     return {_NOTE: msgspec.msgpack.encode(spans, enc_hook=np.ndarray.tolist)} if spans else {}
@@ -123,32 +127,59 @@ def _of_span(store: Store, issued: Issued, span: slice, screened: int | None, fa
         return []
     seqs = [seq for block in blocks for seq in block.seqs[:1] + block.seqs[-1:]]
     ends, last = [min(seqs), max(seqs) + 1], blocks[-1].end
-    lots = issued.rejected, issued.doubtful, np.sort(false)
-    left_out = np.unique(np.concatenate([lot[slice(*lot.searchsorted(ends))] for lot in lots]))
+    rejected, *others = (
+        x[slice(*x.searchsorted(ends))] for x in (issued.rejected, issued.doubtful, np.sort(false))
+    )
+    left_out = np.unique(np.concatenate([rejected, *others]))
+    surely_out = np.union1d(rejected, others[-1])
     if screened is not None and screened < last and not issued.has(store.steps_around(last)[:1]).all():
         last = screened
-    basis = last, sum(x.size + len(x.priors) for x in blocks), zlib.crc32(left_out.tobytes())
+    basis = (
+        last,
+        sum(x.size + len(x.priors) for x in blocks),
+        zlib.crc32(np.append(left_out, surely_out).tobytes()),
+    )
     kept = store.calibrations.pop(first, None)
     if not kept or kept[0] != basis:
-        kept = (
-            basis,
-            [
-                x
-                for chain in _chains(store, blocks, last, left_out)
-                if (x := _shown_by(store, chain, left_out))
-            ],
-        )
+        kept = basis, _shown_between(store, blocks[0].start, last, left_out, surely_out)
     store.calibrations[first] = kept
     if len(store.calibrations) > _REACH + _SPANS:
         del store.calibrations[next(iter(store.calibrations))]
     return list(kept[1])
 
 
-def _chains(store: Store, blocks: list[Block], last: int, left_out: Ints) -> Iterator[Chain]:
-    """Their unbroken stretches up to that pose, with the sightings that a fit can use."""
-    if last <= blocks[0].start:
+def _has_fits(shown: list[Shown]) -> bool:
+    return any(each.is_fitted for each in shown)
+
+
+def _shown_between(store: Store, first: int, last: int, left_out: Ints, surely_out: Ints) -> list[Shown]:
+    """Steps that have failed, and sightings in doubt, count too if the sensors' errors explain them."""
+    if last - first < _FEWEST_STEPS:
+        return []
+    if len(left_out):
+        whole = store.chain(first, last)
+        blamed = np.append(whole.steps.seqs, np.setdiff1d(whole.sightings.seqs, surely_out))
+        if len(rest := np.setdiff1d(left_out, blamed)) < len(left_out):
+            tried = [_shown_by(store, x, rest, is_blamed=True) for x in chains_of(store, first, last, rest)]
+            if tried and all(tried):
+                return [*filter(None, tried)]
+    found = (_shown_by(store, chain, left_out) for chain in chains_of(store, first, last, left_out))
+    return [*filter(None, found)] or [_by_steps(store, store.chain(first, last))]
+
+
+def _by_steps(store: Store, chain: Chain) -> Shown:
+    """All that needs no fit."""
+    size, gains = len(likely_errors(chain.group)) + 1, gains_by_priors(chain, store.priors_on(chain))
+    sigmas = 1 / np.abs(np.einsum("nii->ni", chain.steps.roots))[:, chain.group.dim :]
+    step_rad = np.mean([sigmas, sigmas**2], axis=1)
+    return Shown(np.zeros((size, size)), gains, [], len(chain.steps) - 1, jitter_of(chain), step_rad)
+
+
+def chains_of(store: Store, first: int, last: int, left_out: Ints) -> Iterator[Chain]:
+    """The unbroken stretches between two poses of a run, with the sightings that a fit can use."""
+    if last <= first:
         return
-    chain = store.chain(blocks[0].start, last)
+    chain = store.chain(first, last)
     is_out = among(left_out, chain.sightings.seqs) | spots.is_undirected(chain) | screening.repeats(chain)
     breaks, chain = np.flatnonzero(among(left_out, chain.steps.seqs)).tolist(), chain.keeping(~is_out)
     for before, end in pairwise([-1, *breaks, len(chain.steps)]):
@@ -169,12 +200,19 @@ def _halves(chain: Chain) -> tuple[Chain, Chain]:
     return chain.part(0, middle), chain.part(middle + 1, len(chain.steps))
 
 
-def _shown_by(store: Store, chain: Chain, left_out: Ints) -> Shown | None:
-    """None if something else is wrong with it, such as a tag that has moved."""
+def _shown_by(store: Store, chain: Chain, left_out: Ints, is_blamed: bool = False) -> Shown | None:
+    """None if something else is wrong with it, such as a tag that has moved.
+
+    Enough noise explains any fault. So if part of it `is_blamed`, only the noise of the steps' jitter counts.
+    """
     settled, count = suspect_fit(chain, pinned=True), chain.redundancy
     if not (settled.converged and count):
         return None
-    loose, giving, scale, gains = _weighed(fit := settled.fit, np.exp((jitter := jitter_of(chain)).min()))
+    plain, fit = _by_steps(store, chain), settled.fit
+    loose, giving, scale, gains = _weighed(fit, np.exp(plain.jitter.min()))
+    rough = max(float(np.exp(plain.jitter[: chain.group.dof].min())), 1.0)
+    if is_blamed and gains.max() > gains[: 1 + VARIANCES.searchsorted(rough)].max() + PRICE:
+        return None
     if not np.isfinite(moments := giving.moments / scale).all():
         return None
     if gains.max() > PRICE / 2 and screening.gain_by_a_move(fit) > gains.max() + _FAULT:
@@ -184,7 +222,8 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints) -> Shown | None:
             chain.group, Sensitivity(fit).giving(fit.eliminated(pinned=True)).moments
         )
         scale = max(misfit / count, 1.0)
-        mended = loosened(Sensitivity(fit).corrected(errors), scale * VARIANCES[gains.argmax()], scale)
+        noise = (rough, 1.0) if is_blamed else (scale * VARIANCES[gains.argmax()], scale)
+        mended = loosened(Sensitivity(fit).corrected(errors), *noise)
         if not _is_faultless(replace(fit, chain=mended).settled(pinned=True).fit):
             return None
     if len(tilts := store.tilted(chain, lambda seqs: ~among(left_out, seqs), first=1).tilts) > 1:
@@ -192,10 +231,8 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints) -> Shown | None:
     # At a steady speed only noise would speak of a lag, and falsely if it is not as stated.
     if np.ptp(times(chain.steps.roots, Sensitivity(fit).moves), axis=0).max() < _CHANGE_SIGMAS:
         moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
-    gains += gains_by_priors(chain, store.priors_on(chain))
-    sigmas = Sensitivity(fit).sigmas[:, chain.group.dim :]
-    gaps, step_rad = _gaps(fit, giving, scale), np.mean([sigmas, sigmas**2], axis=1)
-    return Shown(moments, gains, gaps, len(chain.steps) - 1, jitter - np.log(scale), step_rad)
+    gaps, jitter = _gaps(fit, giving, scale), plain.jitter - np.log(scale)
+    return plain._replace(moments=moments, gains=gains + plain.gains, gaps=gaps, jitter=jitter)
 
 
 def _is_faultless(fit: Fit) -> bool:

@@ -33,7 +33,9 @@ from driftmap.model.beliefs import SensorError
 ANY_ODDS, _USUAL_ODDS, _ROLL_ODDS, _LAG_ODDS = 0.01, 0.5, 0.01, 1e-4
 _ASKEW_ODDS = 0.005  # Of an inclinometer, whatever the other sensors do.
 PRICE = gate(1, 1e-3)  # In χ²: of any variance but the stated, and of whatever the fits rule out.
-_TAIL = 0.05  # An error with that chance is covered just so far that it lies on the ellipse that leaves it.
+_LIKELY_RAD_S, _LIKELY_LAG_S = 0.0035, 0.045  # The sigmas of a gyro and a camera that are not calibrated.
+_SHORTEST_STEP_S, _LONGEST_STEP_S = 0.005, 2.0  # Beyond those, a log is played fast or has paused.
+_TAIL = 0.05  # An error with that chance is covered just so far that a 95% interval reaches it.
 
 Gap = tuple[tuple[int, int], float, float]  # Two tags, how far apart the camera has them, and its variance.
 
@@ -48,12 +50,18 @@ class Shown(NamedTuple):
     jitter: Floats
     step_rad: Floats  # By axis: the mean of its steps' sigmas of rotation, and below that of their squares.
 
+    @property
+    def is_fitted(self) -> bool:
+        """Otherwise too few tags were seen for a fit, and it has only the steps' jitter to go by."""
+        return bool(self.moments.any())
+
 
 @dataclass(frozen=True, eq=False)
 class Pool:
     group: Group
     shown: list[Shown]  # The newest first.
     since: int = 0  # As in a `Calibration`.
+    step_s: float = 0.0
     borrowed: int = 0  # So many of the fits are from before a break. They may show an error, but bound none.
 
     @cached_property
@@ -74,12 +82,17 @@ class Pool:
     def _weighed(self) -> tuple[Floats, Floats, float]:
         """By case, the logarithm of its odds and its likeliest errors; and the `yaw_sigma`."""
         (has, prior), moments = _cases(self.group), self._moments
-        sigmas = has * spreads_for(self.group, moments)
+        sigmas = has * spreads_for(self.group, moments, self._by_time)
         information = np.eye(has.shape[1]) + moments[:-1, :-1] * sigmas[:, None] * sigmas[:, :, None]
         scores = -moments[:-1, -1] * sigmas
         means = regular.solve(information, scores[..., None])[..., 0]
         odds = ((means * scores).sum(axis=1) - np.linalg.slogdet(information)[1]) / 2 + prior
-        return odds, means * sigmas, float(abs(regular.inverse(information[-1])[YAW, YAW]) ** 0.5)
+        errors, yaw_sigma = (
+            means * sigmas,
+            sigmas[-1, YAW] * abs(regular.inverse(information[-1])[YAW, YAW]) ** 0.5,
+        )
+        size = max(likely_errors(self.group)[YAW], abs(errors[-1, YAW]), yaw_sigma)
+        return odds, errors, float(yaw_sigma / size)
 
     def bounds(self, errors: Floats) -> Floats:
         """How far from those the true ones may be."""
@@ -100,8 +113,7 @@ class Pool:
         errors = np.append(self.calibration.covered_errors[:LAG], lag)
         dim, units, uneven = self.group.dim, np.ones(len(errors)), np.zeros(len(errors))
         if self.shown:  # A gyro's bias is that of the mean step, and is in doubt as far as steps differ.
-            steps = [each.steps for each in self.shown]
-            mean, square = np.average([each.step_rad for each in self.shown], axis=0, weights=steps)
+            mean, square = self._step_rad
             units[GYRO[dim]], uneven[GYRO[dim]] = mean, np.abs(square - mean**2) ** 0.5
         axes = "roll", "pitch", "yaw"
         names = [f"tilt_{axis}_rad" for axis in axes[: 2 * dim - 4]]
@@ -131,6 +143,21 @@ class Pool:
         return float(variance if gain > gains.max() - price else VARIANCES[priced.argmax()])
 
     @cached_property
+    def _step_rad(self) -> Floats:
+        steps = sum(each.steps for each in self.shown)
+        return np.sum([each.steps / steps * each.step_rad for each in self.shown], axis=0)
+
+    @property
+    def _by_time(self) -> Floats:
+        """A likely bias and lag. A long step or a quiet gyro has more sigmas, a short step more poses."""
+        likely = np.zeros(len(likely_errors(self.group)))
+        if self.shown and self.step_s:
+            step_s = min(max(self.step_s, _SHORTEST_STEP_S), _LONGEST_STEP_S)
+            likely[GYRO[self.group.dim]] = _LIKELY_RAD_S * step_s / self._step_rad[0]
+            likely[LAG] = _LIKELY_LAG_S / step_s
+        return likely
+
+    @cached_property
     def _moments(self) -> Floats:
         return _moments_of(self.group, self.shown)
 
@@ -142,11 +169,11 @@ class Pool:
     def _alone(self) -> tuple[Floats, Floats]:
         """Each error and its sigma by the fits alone, while the others may be as large as is likely."""
         moments = _moments_of(self.group, self.shown[: len(self.shown) - self.borrowed])
-        likely = spreads_for(self.group, moments)
+        likely = spreads_for(self.group, moments, self._by_time)
         left = regular.inverse(np.eye(len(likely)) + moments[:-1, :-1] * np.outer(likely, likely)).diagonal()
         shown = np.where(is_known := left < 0.5, 1 - left, np.inf)
         sigmas = np.where(is_known, likely * np.abs(left / shown) ** 0.5, np.inf)
-        return likeliest(self.group, moments)[0] / shown, sigmas
+        return likeliest(self.group, moments, self._by_time)[0] / shown, sigmas
 
 
 def pooled(runs: list[Pool]) -> Pool:
@@ -157,7 +184,7 @@ def pooled(runs: list[Pool]) -> Pool:
     own = runs[0]
 
     def together(some: list[Pool]) -> Pool:
-        return Pool(own.group, [shown for run in some for shown in run.shown], some[-1].since if some else 0)
+        return replace(some[-1] if some else own, shown=[shown for run in some for shown in run.shown])
 
     if len(runs) == 1:
         return own
@@ -179,13 +206,13 @@ def _share(odds: Floats, prior: Floats) -> float:
         return 1.0
     if not chance > before:
         return 0.0
-    share = ((chance - before) / (_TAIL - before) / gate(2, _TAIL)) ** 0.5
+    share = ((chance - before) / (_TAIL - before) / gate(1, _TAIL)) ** 0.5
     return min(int(share * SHARE_STEPS), SHARE_STEPS - 1) / SHARE_STEPS
 
 
-def likeliest(group: Group, moments: Floats) -> tuple[Floats, float, float]:
+def likeliest(group: Group, moments: Floats, least: Floats | float = 0.0) -> tuple[Floats, float, float]:
     """The likeliest errors, the χ² that they leave, and what their freedom costs."""
-    likely = spreads_for(group, moments)
+    likely = spreads_for(group, moments, least)
     information = np.eye(len(likely)) + moments[:-1, :-1] * np.outer(likely, likely)
     errors = -likely * regular.solve(information, likely * moments[:-1, -1])
     return errors, moments[-1, -1] + errors @ moments[:-1, -1], np.linalg.slogdet(information)[1]

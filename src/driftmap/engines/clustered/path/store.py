@@ -104,8 +104,8 @@ class Store:
         self._loaded: OrderedDict[int, _Loaded] = OrderedDict()
         self._runs = [block.start for block in blocks if block.opens]
         self.calibrations: dict[int, Any] = {}  # What `calibrating` has worked out, by block.
-        self._seconds: dict[int, float] = {}
         self.slips: dict[int, Any] = {}  # What `answers.slipping` has worked out, by block.
+        self._paces: dict[int, tuple[int, float]] = {}  # By block: `step_s`, after the steps behind it.
 
     @property
     def newest(self) -> int:
@@ -125,14 +125,17 @@ class Store:
     def block_of(self, number: int) -> int:
         return bisect_left(self.blocks, number, key=lambda block: block.start + block.steps)
 
-    def seconds_of(self, at: int) -> float:
-        """How long that block took by the log's own times. It is infinite unless its run goes on after it."""
-        if at + 1 == len(self.blocks) or self.blocks[at + 1].opens:
-            return inf
-        if at not in self._seconds:
-            first, last = (self._read_log(x.seqs[0], x.seqs[0])[0] for x in self.blocks[at : at + 2])
-            self._seconds[at] = last.t - first.t
-        return self._seconds[at]
+    def step_s(self, number: int) -> float:
+        """How long a step takes in that pose's run, by the log's own times in the run's first block."""
+        block = self.blocks[at := self.block_of(self.run_of(number)[0])]
+        if not (steps := min(self.run_of(number)[1] - block.start, BLOCK_STEPS + 1)):
+            return 0.0
+        if self._paces.get(at, (0, 0.0))[0] != steps:
+            goes_on = steps > BLOCK_STEPS  # Then the block need not be read.
+            end = self.blocks[at + 1].seqs[0] if goes_on else int(self._chain_of(at).steps.seqs[-1])
+            first, last = (self._read_log(x, x)[0] for x in (block.seqs[0], end))
+            self._paces[at] = steps, max(last.t - first.t, 0.0) / steps
+        return self._paces[at][1]
 
     def blocks_with(self, ranges: Ints) -> list[int]:
         """Those that have any of the seqs in these merged ranges."""

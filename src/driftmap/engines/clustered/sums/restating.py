@@ -40,7 +40,7 @@ class _Joined(Term):
 def share_of(robot: int, term: Term) -> Share:
     account = account_of(robot, term.cover, term.needs, round(term.misfit), term.redundancy)
     factors = term.factors if isinstance(term, _Joined) else (term,)
-    parts = [_table_of(m, len(x.needs) > 0) for x in factors for m in x.messages if len(m.landmarks)]
+    parts = [table_of(m, len(x.needs) > 0) for x in factors for m in x.messages if len(m.landmarks)]
     return Share(account, rounded_term(tables.added(*parts), term.beside) if parts else WholeTable.empty())
 
 
@@ -74,7 +74,7 @@ def _rows_of(robot: int, ranges: Ints) -> Ints:
     return rows
 
 
-def _table_of(message: Gaussian, is_joint: bool) -> WholeTable:
+def table_of(message: Gaussian, is_joint: bool) -> WholeTable:
     rows = rows_for(message, is_joint)
     value, jacobian = coordinates.linearised(rows, np.arange(len(message.points)), message.points, message.up)
     rows, value, inverse = _with_pins(message, rows, value, np.linalg.pinv(jacobian))

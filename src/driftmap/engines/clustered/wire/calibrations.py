@@ -3,14 +3,16 @@
 import numpy as np
 
 from driftmap.engines.clustered.wire import bits
-from driftmap.gaussian.calibration import SHARE_STEPS, TILT, Calibration, Camera, likely_errors
+from driftmap.gaussian.calibration import SHARE_STEPS, TILT, Calibration, Camera, Hindsight, likely_errors
+from driftmap.gaussian.table import FLAW_COLUMNS, Table
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats, Ints
 
 _ERROR_STEPS, _SLOPE_STEPS = 256, 16  # In a likely error, and in the sigma by which one moves a factor.
 _GROUPS = {len(likely_errors(group)): group for group in GROUPS.values()}
 _FELT = 0.05  # Of a factor's variance in any direction. Less unstated noise is not written.
-_CAMERA_STEPS = 10_000
+_CAMERA_STEPS, _BIAS_STEPS = 10_000, 4
+_HINDSIGHT_COLUMNS = 4
 
 
 def write(
@@ -46,11 +48,32 @@ def read(group: Group, head: Ints, steps: Ints) -> tuple[Calibration, Floats | N
 
 
 def camera_bytes(camera: Camera) -> bytes:
-    return bits.pack(np.rint(np.multiply(camera, _CAMERA_STEPS))) if any(camera) else b""
+    later = (column for x in camera.hindsights for column in (x[:2], *bits.unpack(x.rows)))
+    head = camera.stretch, camera.lag, *camera.held_back
+    return bits.pack(np.rint(np.multiply(head, _CAMERA_STEPS)), *later) if any(camera) else b""
 
 
 def camera_in(body: bytes) -> Camera:
-    return Camera(*(bits.unpack(body)[0] / _CAMERA_STEPS).tolist())
+    head, *rest = bits.unpack(body)
+    lots = (rest[at : at + _HINDSIGHT_COLUMNS] for at in range(0, len(rest), _HINDSIGHT_COLUMNS))
+    later = (Hindsight(int(run), int(terms), bits.pack(*rows)) for (run, terms), *rows in lots)
+    stretch, lag, *held_back = (head / _CAMERA_STEPS).tolist()
+    return Camera(stretch, lag, tuple(held_back), tuple(later))
+
+
+def hindsight_rows(table: Table) -> bytes:
+    """Of a table with η alone, which is the bias. A nominal value needs only to tell where an angle wraps."""
+    return bits.pack(table.rows, np.rint(table.nominal), np.rint(table.vector * _BIAS_STEPS))
+
+
+def hindsight_table(hindsight: Hindsight) -> Table:
+    """It has flaws alone, and so moves no mean."""
+    rows, nominal, steps = bits.unpack(hindsight.rows)
+    flaws = np.outer(steps / _BIAS_STEPS, np.eye(FLAW_COLUMNS)[0])
+    no_pairs = np.empty((0, 2), dtype=np.int64)
+    return Table(
+        rows.reshape(-1, 5), nominal.astype(float), np.zeros(len(steps)), no_pairs, np.empty(0), flaws
+    )
 
 
 def _stated(group: Group, has_tilts: bool) -> Ints:

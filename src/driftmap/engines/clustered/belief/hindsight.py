@@ -1,0 +1,130 @@
+"""Covers the path that a robot summed before it knew its sensors' errors.
+
+A term states the bias of the errors that were known when it was made. Where those were too far off to cover
+the truth, the owner works out the bias of the difference, and publishes it. Every belief adds that to the
+sums' own. See journal/weight-of-evidence.md.
+"""
+
+from collections.abc import Mapping
+from functools import lru_cache
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.easing import suspect_fit
+from driftmap.engines.clustered.chain.sensitivity import Sensitivity
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.path.calibrating import calibration_at, chains_of
+from driftmap.engines.clustered.path.cuts import PIECE_POSES, PIECE_S, share_of_piece
+from driftmap.engines.clustered.path.issued import Issued, united
+from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.path.stretches import with_summed_tilts
+from driftmap.engines.clustered.sums.restating import table_of
+from driftmap.engines.clustered.wire import tables
+from driftmap.engines.clustered.wire.calibrations import hindsight_rows, hindsight_table
+from driftmap.gaussian.calibration import GYRO, LAG, TILT, Calibration, Camera, Hindsight
+from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.message import Gaussian
+from driftmap.model.arrays import Floats
+from driftmap.model.ranges import within
+
+_MOST_TERMS = 24  # Of a run. By then its owner knows as much as it will.
+_NOISE = gate(1, 0.05)
+_SLACK = 0.25  # Of a stated turn. It also shortens a tunnel, by its square, so its cover has little to spare.
+
+
+class LookBack:
+    """Over one robot's newest run."""
+
+    def __init__(self, robot: int, store: Store) -> None:
+        self._robot, self._store = robot, store
+        self._known: dict[int, Calibration] = {}  # When the log ended at each of these poses.
+        self._last: tuple[object, bytes] = None, b""  # What the last rows were made from, and those.
+
+    def hindsights(
+        self, issued: Issued, known: Calibration, said: tuple[Hindsight, ...]
+    ) -> tuple[Hindsight, ...]:
+        """As it has `said`, unless there is news. It is given the calibration at the newest pose."""
+        if not known.is_sure:
+            return said
+        store, (run, *ends) = self._store, self._cuts()
+        others = tuple(each for each in said if each.run != run)
+        if not ends or any(each.run == run and each.terms >= len(ends) for each in said):
+            return said
+        blocks = store.blocks[store.block_of(run) : store.block_of(ends[-1]) + 1]
+        last_seq = max(seq for block in blocks for seq in block.seqs[-1:])
+        basis = (
+            run,
+            ends,
+            last_seq,
+            issued.summed[issued.summed[:, 0] <= last_seq].clip(max=last_seq).tolist(),
+        )
+        if self._last[0] != basis:
+            self._last = basis, self._rows(issued, run, ends)
+        return (*others, Hindsight(run, len(ends), self._last[1])) if self._last[1] else others
+
+    def _cuts(self) -> list[int]:
+        """The run's first pose, and about where each of its first terms ends."""
+        store, cuts = self._store, [self._store.run_of(self._store.newest)[0]]
+        poses = PIECE_S / max(store.step_s(store.newest), PIECE_S / PIECE_POSES)
+        for _ in range(_MOST_TERMS):
+            cuts.append(cuts[-1] + max(round(poses * share_of_piece(self._robot, cuts[-1])), 1))
+        return [cut for cut in cuts if cut <= store.newest]
+
+    def _rows(self, issued: Issued, run: int, ends: list[int]) -> bytes:
+        """Empty if what the terms state is near enough."""
+        store, unissued = self._store, Issued(rejected=issued.rejected, doubtful=issued.doubtful)
+        self._known = {x: self._known.get(x) or calibration_at(store, unissued, x, x) for x in ends[:-1]}
+        known = [*self._known.values(), calibration_at(store, unissued, ends[-1], ends[-1])]
+        if not known[-1].share:
+            return b""
+        stated, ids = np.array([each.errors for each in known]), np.array([*map(store.id_of, ends)])
+        seqs = store.chain(run, ends[-1]).seqs
+        left_out = united(issued.rejected, np.sort(seqs[~within(issued.summed, seqs)]))
+        chains = [with_summed_tilts(store, issued, x) for x in chains_of(store, run, ends[-1], left_out)]
+        then = [(chain, stated[ids.searchsorted(chain.poses)]) for chain in chains]
+        if not any(_falls_short(chain, errors, stated[-1]) for chain, errors in then):
+            return b""
+        messages = (_bias_of(chain, stated[-1] - errors) for chain, errors in then)
+        parts = [table for each in messages if each and len((table := table_of(each, False)).rows)]
+        return hindsight_rows(tables.added(*parts).as_table()) if parts else b""
+
+
+def claims_of(cameras: Mapping[int, Camera]) -> dict[tuple[int, ...], Claim]:
+    claims = (_claim(robot, each) for robot, camera in cameras.items() for each in camera.hindsights)
+    return {claim.name: claim for claim in claims}
+
+
+@lru_cache(maxsize=4096)  # Claims compare by identity.
+def _claim(robot: int, hindsight: Hindsight) -> Claim:
+    return Claim(
+        (robot, int(Subject.CAMERA), hindsight.run), Kind.AMENDMENT, table=hindsight_table(hindsight)
+    )
+
+
+def _falls_short(chain: Chain, stated: Floats, errors: Floats) -> bool:
+    """Whether the unstated errors ever add up to more of a turn than noise and the stated ones cover."""
+    gyro, tilt, tilted = (
+        GYRO[chain.group.dim],
+        TILT[chain.group.dim],
+        chain.poses.searchsorted(chain.tilts.poses),
+    )
+    both = np.stack([stated, errors - stated])
+    in_sigmas = [both[:, 1:, gyro]]
+    if len(tilted):
+        in_sigmas.append(both[:, tilted, tilt] * np.abs(np.einsum("nii->ni", chain.tilts.roots)))
+    for each in in_sigmas:
+        covered, uncovered = each.cumsum(axis=1) ** 2
+        if (uncovered > _NOISE * (1 + np.arange(len(covered))[:, None]) + _SLACK**2 * covered).any():
+            return True
+    return False
+
+
+def _bias_of(chain: Chain, errors: Floats) -> Gaussian | None:
+    """The η that those errors make, which are by pose. A lag is published by itself."""
+    if len(chain.landmarks) < chain.group.dim or not (settled := suspect_fit(chain, pinned=True)).converged:
+        return None
+    fit = settled.fit
+    loads = Sensitivity(fit, sizes=errors).passed_on(fit.eliminated().given())[chain.group.dof :, :LAG]
+    return Gaussian(chain.landmarks, fit.points, None, loads.sum(axis=1), up=fit.up)
