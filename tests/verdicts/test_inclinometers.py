@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import (
     Camera,
     Inclinometer,
@@ -14,13 +14,12 @@ from tests.verdicts.mines import (
 )
 from tests.verdicts.told import (
     DISPUTED,
-    MISSED,
     REJECTED,
     played,
 )
 
 
-@open_bug_with_control(MISSED, "each stuck tilt is tested against its neighbours, which are stuck too")
+@with_control
 def test_a_stuck_inclinometer_is_not_believed_on_a_ramp(trigger):
     mine = Mine(2, 60, dim=3, grade=0.14).hang_tags()
     mine.drive(0, [go(60, 1.5)], Camera(every=2), Inclinometer(0.003, every=10), hz=10)
@@ -31,7 +30,7 @@ def test_a_stuck_inclinometer_is_not_believed_on_a_ramp(trigger):
     played(mine).require_covered()
 
 
-@open_bug_with_control(REJECTED, "tilts are tested against the uncorrected gyro")
+@with_control
 def test_a_gyros_bias_costs_no_true_tilts(trigger):
     mine = Mine(2, 60, dim=3).hang_tags()
     wheels = Wheels(sigma_rad=0.0001, bias_deg_s=0.1, tipping_deg_s=(0.1, -0.1) if trigger else (0, 0))
@@ -64,7 +63,7 @@ def test_an_inclinometer_that_is_upside_down_costs_no_survey(trigger):
     told.require_covered(6)
 
 
-@open_bug_with_control(MISSED, "a lean must show without any one survey")
+@with_control
 def test_an_offset_of_roll_that_only_one_survey_shows_is_covered(trigger):
     mine = Mine(2, 60, dim=3, bend=0, grade=0).hang_tags()
     inclinometer = Inclinometer(0.002, every=2, askew_rad=(0.015 if trigger else 0, 0))

@@ -33,6 +33,7 @@ def spreads_for(group: Group, moments: Floats, least: Floats | float = 0.0) -> F
     spreads = likely_errors(group).clip(least)
     for _ in range(2):
         errors = np.abs(regular.solve(moments[:-1, :-1] + np.diag(spreads**-2), moments[:-1, -1]))
+        errors[TILT[group.dim]] = 0  # A mounting that seems far further off is as likely a false prior.
         if not (errors > spreads)[:LAG].any():
             break
         spreads[:LAG] = np.maximum(spreads, errors)[:LAG]

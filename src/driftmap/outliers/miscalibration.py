@@ -191,7 +191,10 @@ class Miscalibration:
 
     def marginals(self, noise_scale: float) -> Marginals:
         """For a belief that multiplies their sigmas by that scale."""
-        plain, columns = self._solution.marginals, np.hstack([self.moves / noise_scale, self.samples])
+        plain, columns = (
+            self._solution.marginals,
+            np.hstack([self.moves / noise_scale, self.samples, self._rival_lean() / noise_scale]),
+        )
         if not (is_used := columns.any(axis=0)).any():
             return plain
         return Covered(
@@ -208,6 +211,15 @@ class Miscalibration:
             return None
         lean = self._leaning(heights.frame).trial(heights)
         return lean and self._correction(self._means, lean)
+
+    def _rival_lean(self) -> Floats:
+        """Columns for an inclinometer's offset, if that may be why a survey is rejected."""
+        lean = None
+        if self._solution.lineariser.verticals and (heights := unheeded(self._solution, fewest=1)):
+            lean = (
+                None if heights.frame or self._lean else self._leaning(0).trial(heights, is_one_enough=True)
+            )
+        return lean.moves[:, :1] if lean else self.moves[:, :0]
 
     def _leaning(self, frame: int) -> Leaning:
         force = self._force + self._pull(self._taken[:, None])[:, 0]

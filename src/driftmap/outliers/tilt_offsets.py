@@ -75,7 +75,7 @@ class Leaning:
         """By the claims in use."""
         return self._lean(_posterior(self._information, self._scores))
 
-    def trial(self, heights: Heights) -> Lean | None:
+    def trial(self, heights: Heights, is_one_enough: bool = False) -> Lean | None:
         """If most of those are true. None unless it fits them, and shows without any one of them."""
         solution, nodes = self._solution, heights.nodes
         axes = solution.problem.group.rotation(solution.values[self._plumb])
@@ -96,9 +96,10 @@ class Leaning:
 
         gains = regular.solve(np.eye(len(_KINDS)) + self._information, slopes.T).T
         kept = _agreeing(misses - gains @ self._scores, spread + gains @ slopes.T)
-        if 2 * len(kept) <= len(nodes) or not all(given(kept[kept != n]).any() for n in kept):
+        if 2 * len(kept) <= len(nodes):
             return None
-        return self._lean(given(kept))
+        is_shown = is_one_enough or all(given(kept[kept != n]).any() for n in kept)
+        return self._lean(given(kept)) if is_shown else None
 
     def _lean(self, found: Floats) -> Lean | None:
         if not found.any():
@@ -111,8 +112,8 @@ class Leaning:
         return Lean(self._moves @ found[:, found.any(axis=0)], self._pulls[:first] @ found[:, 0], bias)
 
 
-def unheeded(solution: Solution) -> Heights | None:
-    """Those of the frame that has most, if it has several."""
+def unheeded(solution: Solution, fewest: int = 2) -> Heights | None:
+    """Those of the frame that has most, if it has so many."""
     problem, frames, surveys = solution.problem, solution.lineariser.frames, dict[int, Factor]()
     for at in np.flatnonzero(problem.anchor == 0).tolist():
         if (x := problem.claims[at].factor) and x.landmarks:
@@ -124,7 +125,7 @@ def unheeded(solution: Solution) -> Heights | None:
     nodes = np.setdiff1d(ints(by_node), problem.end_node[is_used])
     nodes = nodes[frames[nodes] != tables.NOWHERE]
     frame = int(np.bincount(frames[nodes], minlength=1).argmax())
-    if len(nodes := nodes[frames[nodes] == frame]) < 2 + bool(frame):
+    if len(nodes := nodes[frames[nodes] == frame]) < fewest + bool(frame):
         return None
     nodes = nodes[:: 1 + len(nodes) // _MOST_SURVEYS]
     own = [by_node[node] for node in nodes.tolist()]

@@ -15,7 +15,6 @@ from tests.engines.clustered import drives
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.rides import Ride
 from tests.engines.clustered.fleet.table import Table, logs_in, renumbered
-from tests.open_bugs import open_bug
 
 GROUP = GROUPS[3]
 RAMP = GROUP.exp(np.array([300.0, -200.0, 40.0, 0.1, -0.15, 2.0]))
@@ -169,7 +168,6 @@ def test_an_inclinometer_that_is_askew_from_the_start_bends_nothing_and_makes_fe
     table.assert_exact()
 
 
-@open_bug("true priors are rejected", "two true priors go out with the false one")
 def test_sound_tilts_are_kept_if_it_is_the_prior_that_is_false():
     wrong = GROUP.retract(RAMP, np.array([2.0, 0, 0, 0, 0.2, 0]))
     logs = {x: with_prior(tilted(drive(3, 2000, seed=x), seed=x), RAMP if x else wrong) for x in range(3)}

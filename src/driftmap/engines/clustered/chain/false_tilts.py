@@ -4,7 +4,7 @@ That shows a false one, a braking vehicle's run of them, and an inclinometer tha
 One that was askew from the start agrees with itself until the robot turns.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from scipy.special import betaincinv
@@ -20,6 +20,7 @@ FEWEST = 3  # That must agree, for any to count as tested.
 _VOTERS, _WITNESSES, _ROUNDS = 15, 64, 3
 _FALSE_ALARM, _IN_A_RUN, _UNLIKELY = 1e-5, 0.1, 0.02
 _SHARING = 4.0  # About so many witnesses share each bit of the gyro's drift.
+_PAIRS_APART = 4  # A pair spans one in so many of all. So most pairs lie on one side of any knock.
 _ANY_RAD = 3.0  # The sigma of an axis that is not measured.
 _MOST_SCALE = 25.0  # How many times the stated variance a sound inclinometer may have.
 
@@ -32,18 +33,35 @@ class Readings:
     points: Floats
     noises: Floats
     drifts: Floats  # The variance that the gyro has added since that pose.
+    slopes: Floats  # Of the points, for a bias of the gyro's roll and pitch in each step.
 
     @classmethod
     def of(cls, chain: Chain) -> "Readings":
         tilts, places = chain.tilts, chain.poses.searchsorted(chain.tilts.poses)
-        turns = motion.rotations_of(motion.reckon(chain.steps.values)[places])
+        turns = (all_turns := motion.rotations_of(motion.reckon(chain.steps.values)))[places]
         ups = times(turns, up_of(tilts.values))
         axes = level_axes(ups[np.linalg.norm(ups - np.median(ups, axis=0), axis=1).argmin()])
         residuals, _, for_up = tilt_residual(axes[:, 2] @ turns, tilts.values, tilts.roots[..., 1])
         back = np.linalg.pinv(for_up @ turns.mT @ axes[:, :2])
         noises = back @ _inverse(tilts.roots.mT @ tilts.roots + np.eye(2) / _ANY_RAD**2) @ back.mT
         steps = (np.einsum("nii->ni", chain.steps.roots)[:, 3:5] ** -2).max(axis=1)
-        return cls(axes, -times(back, residuals), noises, np.append(0, steps.cumsum())[places])
+        slopes = np.cross(axes[:, 2], axes[:, :2].T) @ all_turns[..., :2].cumsum(axis=0)[places]
+        return cls(axes, -times(back, residuals), noises, np.append(0, steps.cumsum())[places], slopes)
+
+    def unbiased(self) -> "Readings":
+        """Without the gyro's bias that most pairs of them show."""
+        apart = max(len(self.points) // _PAIRS_APART, 1)
+        moves, slopes = (each[apart:] - each[:-apart] for each in (self.points, self.slopes))
+        bias = np.median(times(np.linalg.pinv(slopes), moves), axis=0)
+        return replace(self, points=self.points - self.slopes @ bias)
+
+    def stuck(self, values: Floats) -> Bools:
+        """Those that repeat the one before, in each run of equal values during which the robot has tipped."""
+        is_repeat = np.append(False, (values[1:] == values[:-1]).all(axis=1))
+        first = np.maximum.accumulate(np.arange(len(values)) * ~is_repeat)
+        spreads = self.noises + _round(self.drifts - self.drifts[first])
+        has_tipped = _chi2(self.points - self.points[first], spreads) > gate(2, _FALSE_ALARM)
+        return np.asarray(is_repeat & np.isin(first, first[has_tipped]))
 
     @property
     def scale(self) -> float:

@@ -39,6 +39,7 @@ class _Test(NamedTuple):
     agree: Bools
     is_contested: bool  # Too few agree, or the robot's prior doesn't.
     scale: float  # How many times their stated variance they show.
+    stuck: Ints  # Seqs.
 
 
 def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> Screened:
@@ -52,7 +53,10 @@ def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> S
     if not len(own):
         return replace(screened, settled=_with(store, issued, view, bare, own))
     is_off, verdict = _standing(store, issued, view, screened.first)
-    agree, is_contested, scale = _tested(store, issued, screened, own)
+    agree, is_contested, scale, stuck = _tested(store, issued, screened, own)
+    if (is_stuck := np.isin(own.seqs, stuck)).any():
+        screened = replace(screened, rejected=united(screened.rejected, own.seqs[is_stuck]))
+        own, agree = own[~is_stuck], agree[~is_stuck]
     settled = _with(store, issued, view, bare, own[agree])
     is_sound = bool(verdict or not (is_off or is_contested))
     if bare and settled and settled.near and settled.near[0].up is not None:
@@ -98,19 +102,29 @@ def _tested(store: Store, issued: Issued, screened: Screened, own: Tilts) -> _Te
     first, span = screened.first, (screened.first - _CONTEXT, screened.last + _CONTEXT)
     start, chain = stretches.around(store, *span, first, lambda seqs: _is_plain(issued, seqs))
     a, b = stretches.unbroken(~is_lost(chain), first - start)
-    chain = store.tilted(chain.part(a, b))
+    chain, stuck = store.tilted(chain.part(a, b)), NONE
+    if (chain.tilts.values[1:] == chain.tilts.values[:-1]).all(axis=1).any():
+        stuck = chain.tilts.seqs[is_stuck := Readings.of(chain).stuck(chain.tilts.values)]
+        chain = chain.tilted(chain.tilts[~is_stuck])
     seqs, is_open = chain.tilts.seqs, ~issued.has(chain.tilts.seqs) & ~_repeats(chain.tilts)
     if not is_open.any():
-        return _Test(np.zeros(len(own), dtype=np.bool_), True, 1.0)
+        return _Test(np.zeros(len(own), dtype=np.bool_), True, 1.0, stuck)
     readings, is_sound = Readings.of(chain), issued.has(seqs) & _is_plain(issued, seqs)
     agree = readings.agreeing(is_sound, is_open)
+    if (failed := (is_open & ~agree).sum()) >= FEWEST:
+        more = (unbiased := readings.unbiased()).agreeing(is_sound, is_open)
+        if 2 * (is_open & ~more).sum() + FEWEST <= failed:
+            readings, agree = unbiased, more
     is_contested = bool(agree.sum() < FEWEST)
     if not is_contested and is_sound.sum() < FEWEST:
         prior = up_by_prior(store, chain) if start + a == store.run_of(first)[0] else None
         is_split = bool(agree.sum() < _MAJORITY * is_open.sum())
         is_contested = readings.differ_from(agree, *prior) if prior else is_split
     return _Test(
-        np.isin(own.seqs, seqs[agree]), is_contested or not np.isin(own.seqs, seqs).all(), readings.scale
+        np.isin(own.seqs, seqs[agree]),
+        is_contested or not np.isin(own.seqs, seqs).all(),
+        readings.scale,
+        stuck,
     )
 
 
