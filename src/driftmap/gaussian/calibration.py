@@ -3,6 +3,7 @@
 Means are always those of the measurements as stated. These only say how far off that leaves them.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ from driftmap.model.arrays import Floats, Ints
 WHEELS, YAW, LAG = 0, -2, -1
 TILT, GYRO = {2: slice(0), 3: slice(1, 3)}, {2: slice(1, -1), 3: slice(3, -1)}  # By dimension.
 STRETCH = 0.02  # The sigma of a scale that wheels and camera share, which no path shows by itself.
+_BETTER = 1.2  # A `yaw_sigma` is rounded by less.
 SHARE_STEPS = 16  # In a whole `Calibration.share`.
 
 
@@ -61,17 +63,22 @@ class Calibration(NamedTuple):
     def is_sound(self) -> bool:
         return self.variance == 1 and not self.share
 
-    @property
-    def standing(self) -> float:
-        """For a sum: 1 if it is sure, or else minus the share squared.
-
-        The sign tells a slight doubt from the certainty of one robot among many.
-        """
-        return 1.0 if self.is_sure else -(self.share**2)
-
     def outdates(self, other: "Calibration") -> bool:
-        """Whether this sure one knows of a later change, or is better informed by more than rounding."""
-        return self.since > other.since or other.yaw_sigma > (2 if other.is_sure else 1.2) * self.yaw_sigma
+        """Whether it is news: it knows of a later change, or is better informed by more than rounding."""
+        if not self.is_sure:
+            return (
+                self.since <= other.since
+                and 2 * self.share < other.share < 1
+                and other.yaw_sigma > _BETTER * self.yaw_sigma
+            )
+        return (
+            self.since > other.since or other.yaw_sigma > (2 if other.is_sure else _BETTER) * self.yaw_sigma
+        )
+
+
+def best_informed(some: Iterable[Calibration]) -> Calibration:
+    """Of those that know of the latest change. The first wins a tie."""
+    return min(some, key=lambda each: (-each.since, each.yaw_sigma))
 
 
 class Hindsight(NamedTuple):

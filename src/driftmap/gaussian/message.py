@@ -29,7 +29,7 @@ class Gaussian:
     pins: Mapping[PoseKey, Floats] = field(default_factory=dict)
     bias: Floats | None = field(default=None, kw_only=True)  # The part of η that is due to a `Calibration`.
     excess: Floats | None = field(default=None, kw_only=True)  # η's covariance beyond Λ.
-    standing: float = field(default=0.0, kw_only=True)  # That calibration's.
+    is_biased: bool = field(default=False, kw_only=True)  # Its owner is sure of that.
     up: Floats | None = field(default=None, kw_only=True)  # The vertical in that frame, if it has tilts.
 
     @property
@@ -59,7 +59,7 @@ class Gaussian:
             if message.excess is not None:
                 excess[at[:, None], at] += message.excess
         plain = Gaussian(landmarks, points, information, vector, pins, up=up)
-        return replace(plain, bias=bias, excess=excess, standing=max((m.standing for m in messages), key=abs))
+        return replace(plain, bias=bias, excess=excess, is_biased=any(m.is_biased for m in messages))
 
     def reciprocal(self) -> "Gaussian":
         """The message that takes this one out of a product."""

@@ -38,5 +38,5 @@ class Table:
     pairs: Ints  # (m, 2): where Λ's entries are, as i ≤ j, in lexical order.
     information: Floats  # (m,)
     # (n, FLAW_COLUMNS): the part of η that is due to the sensors' calibration; η's variance beyond Λ's
-    # diagonal; and that diagonal, with each owner's part times its calibration's `standing`.
+    # diagonal; and the part of that diagonal whose owners are sure of their errors.
     flaws: Floats | None = None

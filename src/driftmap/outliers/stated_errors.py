@@ -1,7 +1,8 @@
 """Which of the errors that robots state of their own sensors count, and how far.
 
-A robot's own evidence gives its errors a share. And the more of all path is surely biased, the likelier it is
-that the errors in the rest are real too. That also covers what was summed before its owner was sure.
+A raw piece states the share of its owner's errors that the evidence bears out. A term could never take that
+back, so it says only whether its owner was sure. And the more of all path is surely biased, the likelier it
+is that the errors in the rest are real too.
 """
 
 from typing import NamedTuple
@@ -27,14 +28,16 @@ class Admitted(NamedTuple):
 
 def admitted(problem: Problem) -> Admitted:
     flaws, eras, held = _flaws(problem), _eras(problem), tables.diagonal(problem.tables.upper)
-    of_sums = flaws[flaws[:, 2] * held > 0, 2].sum() / held.sum() if held.sum() > 0 else 0.0
+    of_sums = flaws[:, 2].sum() / held.sum() if held.sum() > 0 else 0.0
     of_raw = sum(any(each.is_sure for each in own) for own in eras.values()) / max(len(eras), 1)
     sure = float(max(of_sums, of_raw))
     least = min(sure / _COMMON, 1.0) ** 0.5
-    standing = flaws[:, 2] / np.where(held != 0, held, np.inf)
-    is_sure = (standing > 0) | (held == 0)  # Only a sure owner's hindsight has a bias and no information.
-    flaws[:, 0] *= np.where(is_sure, 1.0, np.sqrt(np.abs(standing)).clip(least, 1))
-    flaws[:, 2] *= standing > 0
+    is_sure = (flaws[:, 2] * held > 0) | (held == 0)  # Only a hindsight has a bias and no information.
+    shares = np.full(len(problem.claims), least)
+    for at in np.flatnonzero(problem.is_table).tolist():
+        if len(own := eras.get(problem.claims[at].author, [])) == 1 and not own[0].since:
+            shares[at] = max(own[0].share, least)
+    flaws[:, 0] *= np.where(is_sure, 1.0, shares.repeat(np.diff(problem.row_start)))
     return Admitted(flaws, _errors(problem, eras, least), eras, sure > 0, sure > _COMMON)
 
 

@@ -175,7 +175,7 @@ def message_of(elimination: Elimination, calibration: Calibration) -> Gaussian:
     bias = Sensitivity(fit).passed_on(given)[dof:] @ calibration.errors
     if calibration.variance > 1:
         excess = (calibration.variance - 1) * noise_of_steps(fit, given.gains[..., dof:-1])
-    return replace(elimination.message(), bias=bias, excess=excess, standing=calibration.standing)
+    return replace(elimination.message(), bias=bias, excess=excess, is_biased=calibration.is_sure)
 
 
 @kernel

@@ -158,7 +158,8 @@ def _shown_between(store: Store, first: int, last: int, left_out: Ints, surely_o
         return []
     if len(left_out):
         whole = store.chain(first, last)
-        blamed = np.append(whole.steps.seqs, np.setdiff1d(whole.sightings.seqs, surely_out))
+        inner = whole.steps.seqs[_FEWEST_STEPS:-_FEWEST_STEPS]  # At an end, a stuck step looks like a lag.
+        blamed = np.append(inner, np.setdiff1d(whole.sightings.seqs, surely_out))
         if len(rest := np.setdiff1d(left_out, blamed)) < len(left_out):
             tried = [_shown_by(store, x, rest, is_blamed=True) for x in chains_of(store, first, last, rest)]
             if tried and all(tried):
@@ -215,7 +216,9 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints, is_blamed: bool = Fals
         return None
     if not np.isfinite(moments := giving.moments / scale).all():
         return None
-    if gains.max() > PRICE / 2 and screening.gain_by_a_move(fit) > gains.max() + _FAULT:
+    _, misfit, volume = likeliest(chain.group, moments)
+    gain = gains.max() + max(moments[-1, -1] - misfit - volume + PRICE / 2, 0.0)  # By noise and errors.
+    if gain > PRICE / 2 and screening.gain_by_a_move(fit) > gain + _FAULT:
         return None
     if not _is_faultless(fit):
         errors, misfit, _ = likeliest(

@@ -85,7 +85,7 @@ def table_of(message: Gaussian, is_joint: bool) -> WholeTable:
     entries = definite(inverse.T @ message.information @ inverse)[tuple(pairs.T)]
     bias = 0 * vector if message.bias is None else inverse.T @ message.bias
     excess = 0 * vector if message.excess is None else (inverse * (message.excess @ inverse)).sum(axis=0)
-    flaws = np.column_stack([bias, excess, entries[np.equal(*pairs.T)] * message.standing])
+    flaws = np.column_stack([bias, excess, entries[np.equal(*pairs.T)] * message.is_biased])
     coarseness = np.full(len(rows), UNROUNDED)
     return WholeTable(message.landmarks, rows, value, vector, coarseness, pairs, entries, flaws)
 

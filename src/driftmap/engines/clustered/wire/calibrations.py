@@ -48,7 +48,9 @@ def read(group: Group, head: Ints, steps: Ints) -> tuple[Calibration, Floats | N
 
 
 def camera_bytes(camera: Camera) -> bytes:
-    later = (column for x in camera.hindsights for column in (x[:2], *bits.unpack(x.rows)))
+    later = (
+        column for x in camera.hindsights for column in (np.array([x.run, x.terms]), *bits.unpack(x.rows))
+    )
     head = camera.stretch, camera.lag, *camera.held_back
     return bits.pack(np.rint(np.multiply(head, _CAMERA_STEPS)), *later) if any(camera) else b""
 
