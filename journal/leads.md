@@ -38,3 +38,5 @@ None of these has been traced, and most were seen once or only read.
 - A slippery floor is slow because each solve drafts many pieces of path again, in `Path.drafts`, and not because of the search for outliers.
 - `export` waits 120 s for a robot that is paused on another machine.
 - The audit skips any leg for which `clearance` raises `InputError`, so a client that refused every leg would go unjudged.
+- In three recorded runs with true data, a status listed a conflict with no rival for some seconds. Each time it named a robot that stopped or reversed in that run.
+- After a restart in a fleet with closures and a lost disk, a robot was four times still `catching_up` when the tester stopped waiting, 10 to 20 s later. The cores were busy.

@@ -3,7 +3,8 @@
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** A plain 2D camera was one pose late, and the robot took its prior at 2.5 m/s. That shifts the map by one step.
-The status said that the lag was covered, but tags were 0.3 m and 6 to 8 sigma off in two of four seeds. With the prior taken at rest, no tag was over 2.1 sigma off.
+It kept that speed for 16 s. In the end the status said that the lag was covered, but tags were 0.2 to 0.3 m and 8 to 12 sigma off in all three seeds.
+With the prior taken at rest, no tag was over 2.1 sigma off.
 
 **Cause.** By reading, the published `Camera.lag` widens only poses. Tags are covered only by what their terms knew when they were summed, and the first term may be summed before the lag shows.
 
