@@ -6,6 +6,6 @@
 
 **Cause.** By reading: at each change of width, `slabs_of` in `world/slabs.py` cuts every wider slab within 1 m as at a face. That takes in the next joint, or the next wide leg, and leaves a sliver of rock.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A face takes only the shoulders: it leaves each slab the width that goes on from there.
 
-**Test.** `tests/clearance/test_mixed_widths.py::test_a_curve_with_a_width_for_each_short_leg_is_open`, which is expected to fail.
+**Test.** `tests/clearance/test_mixed_widths.py::test_a_curve_with_a_width_for_each_short_leg_is_open`.

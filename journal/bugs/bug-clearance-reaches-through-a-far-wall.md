@@ -6,6 +6,6 @@
 
 **Cause.** `slabs_of` in `world/slabs.py` takes the widest other arm for the tunnel that is ended on, though that arm ends there too. And `_cut_at_a_far_wall` cuts only the slabs that have exactly the last leg's width.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Every arm stops at the far wall of each narrower tunnel that passes, but for what other arms have driven through it. Its slabs are found by following its centre line. In `tests/clearance/test_junctions.py`, 37 of 60 drawn junctions failed before. Where two headings leave one spot, the wider also ends on the narrower, which may cost a corner that is really open.
 
-**Test.** `tests/clearance/test_mixed_widths.py::test_wide_headings_stop_at_the_far_wall`, which is expected to fail.
+**Test.** `tests/clearance/test_mixed_widths.py::test_wide_headings_stop_at_the_far_wall`.

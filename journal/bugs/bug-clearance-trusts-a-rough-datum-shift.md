@@ -6,6 +6,6 @@
 
 **Cause.** `Grid.taken` in `world/grid.py` uses whichever shift PROJ offers, though PROJ rates these at 3 m, and lacks the best grid for the second. `export` warns of a missing grid, and `clearance` does not. Further shifts use the same function.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A drawing on another datum is shifted on to the ends of the map's tunnels (`world/datum_shifts.py`), for walls and further shifts alike. If no two ends agree on a shift, it is refused. PROJ's own rating was not used, since it gives 1 m even to shifts that are null in every program.
 
-**Test.** `tests/clearance/test_datum_shifts.py::test_a_rough_datum_shift_makes_no_rock_clear`, which is expected to fail.
+**Test.** `tests/clearance/test_datum_shifts.py::test_a_rough_datum_shift_makes_no_rock_clear`.

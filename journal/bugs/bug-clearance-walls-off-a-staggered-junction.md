@@ -6,6 +6,6 @@
 
 **Cause.** `_cut_at_a_far_wall` in `world/slabs.py` picks slabs by their width and not by their line. So it takes a slice out of any other tunnel of that width that crosses the wall within two widths.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A wall cuts only the slabs that are reached along the centre line that ends there.
 
-**Test.** `tests/clearance/test_mixed_widths.py::test_a_staggered_junction_is_open`, which is expected to fail.
+**Test.** `tests/clearance/test_mixed_widths.py::test_a_staggered_junction_is_open`.

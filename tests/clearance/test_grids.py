@@ -101,3 +101,31 @@ def test_a_map_with_no_drawing_of_its_own_says_that_the_origin_is_assumed(tmp_pa
 def test_a_moved_portal_moves_no_face_on_a_map_with_no_drawing_of_its_own(tmp_path):
     found = clear([[10, 0], [61, 0]], Walls.read(draw(tmp_path, (-3, 0))), tags(ALONG_THE_DRIFT, 0.01))
     assert found.least_m < 0, "the face has moved"
+
+
+def saved_from_gda94(folder, crs, first_m=0, last_m=60):
+    """PROJ's way from there to GDA2020 is 1.5 m from its way through WGS 84."""
+    line = in_space([[first_m, 0], [20, 0], [last_m, 0]]) + np.array([356_000, 6_594_000, 0])
+    to_crs = Transformer.from_crs("EPSG:28351", crs, always_xy=True)
+    line[:, :2] = np.column_stack(to_crs.transform(line[:, 0], line[:, 1]))
+    path = write(folder / "mine.geojson", [(line.round(7), 5)])
+    path.write_text(f'{{"crs": {{"properties": {{"name": "{crs}"}}}}, {path.read_text()[1:]}')
+    return Walls.read(path)
+
+
+@pytest.mark.parametrize("crs", ["EPSG:28351", "EPSG:7851", "EPSG:7844", "EPSG:20351"])
+def test_a_rough_shift_between_datums_moves_no_wall(crs, tmp_path):
+    saved_from_gda94(tmp_path, "OGC:CRS84")
+    shift = open_source(scenario(tmp_path))
+    laid = saved_from_gda94(tmp_path, crs).laid_on(datum_of(shift))
+    assert room_before_the_face_m(shift, laid) == pytest.approx(1, abs=0.02)
+    earlier = Earlier(1, {}, 0.0, 0.0, None, [], None, about=about(shift))
+    next_day = FurtherShift(open_source(scenario(tmp_path)), earlier, RunFolder(tmp_path), False)
+    assert next_day.centre_lines()[-1][-1] == pytest.approx(shift.centre_lines()[-1][-1], abs=0.02)
+
+
+def test_such_a_shift_is_refused_if_no_end_of_a_tunnel_confirms_it(tmp_path):
+    saved_from_gda94(tmp_path, "OGC:CRS84")
+    datum = datum_of(open_source(scenario(tmp_path)))
+    with pytest.raises(InputError, match="another datum"):
+        saved_from_gda94(tmp_path, "EPSG:7851", -3, 70).laid_on(datum)

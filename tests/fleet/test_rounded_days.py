@@ -2,14 +2,27 @@
 
 import contextlib
 
+import pytest
+
 from driftmap import InputError
+from driftmap.model.measurements import Odometry
 from tests.fleet.days import drive, record, stored, work
-from tests.open_bugs import open_bug_with_control
 
 
-@open_bug_with_control("the day counts twice", "a repeat is known by the hashes of its exact values")
-def test_a_day_that_was_rounded_again_is_not_taken_for_a_further_shift(tmp_path, trigger):
-    work(out := tmp_path / "out", record(tmp_path / "day", {0: drive(1)}))
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("steps", "digits"), [(60, 12), (60, 6), (300, 4), (3000, 3)])
+def test_a_day_that_was_rounded_again_is_not_taken_for_a_further_shift(tmp_path, seed, steps, digits):
+    work(out := tmp_path / "out", record(tmp_path / "day", {0: drive(seed, steps)}))
     with contextlib.suppress(InputError):
-        work(out, record(tmp_path / "saved", {0: drive(1, digits=6 if trigger else 12)}), out)
-    assert len(stored(out, 0)) == len(drive(1)), "the day counts twice"
+        work(out, record(tmp_path / "saved", {0: drive(seed, steps, digits=digits)}), out)
+    assert len(stored(out, 0)) == len(drive(seed, steps)), "the day counts twice"
+
+
+def test_pose_ids_that_are_stamps_in_nanoseconds_never_run_out(tmp_path):
+    out = tmp_path / "out"
+    for day in range(8):
+        stamp = 1_700_000_000_000_000_000 + 86_400_000_000_000 * day
+        log = [x | {key: stamp + x[key] for key in x.keys() & {"pose", "from", "to"}} for x in drive(day, 9)]
+        work(out, record(tmp_path / str(day), {0: log}), out if day else None)
+    ends = [each.to for each in stored(out, 0) if isinstance(each, Odometry)]
+    assert len(ends) == 8 * 9 and ends == sorted(set(ends))

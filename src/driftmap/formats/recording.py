@@ -89,6 +89,11 @@ class About(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
     origin_robot: Id | None = None  # Its prior is no evidence, and only chooses a frame.
     drawing_origin: Annotated[tuple[float, ...], msgspec.Meta(max_length=3)] = ()  # Added to the drawing.
 
+    def marks(self) -> tuple[tuple[float, ...], ...]:
+        """Where some of the tunnels end."""
+        ends = [tuple(line[end]) for line in self.tunnels if line for end in (0, -1)]
+        return tuple(ends[:: len(ends) // MOST_MARKS + 1])
+
 
 def about(source: Source | None) -> About:
     tunnels = [line.tolist() for line in getattr(source, "centre_lines", list)()]
@@ -102,8 +107,7 @@ def datum_of(source: Source) -> Datum:
         return Datum()
     known = about(source)
     origin = known.grid.origin if known.grid else known.drawing_origin
-    ends = [tuple(line[end]) for line in known.tunnels if line for end in (0, -1)]
-    return Datum(msgspec.to_builtins(known.grid), origin, tuple(ends[:: len(ends) // MOST_MARKS + 1]))
+    return Datum(msgspec.to_builtins(known.grid), origin, known.marks())
 
 
 class Recording:

@@ -3,7 +3,6 @@
 import gzip
 import zlib
 from collections.abc import Callable, Iterator
-from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple, TypeVar
@@ -16,6 +15,7 @@ from scipy.spatial import KDTree
 
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError, json_flaw
+from driftmap.world.datum_shifts import Sheet
 from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named
 from driftmap.world.layout import Tunnel
 from driftmap.world.legs import SAMPLE_M, SNAP_M, chained, ends_of, sampled, with_heights
@@ -77,11 +77,11 @@ class _Lines(NamedTuple):
 
 
 def read_drawing(
-    path: Path, dimension: int, join_crossings: bool, plain: bool = False, onto: Grid | None = None
+    path: Path, dimension: int, join_crossings: bool, plain: bool = False, onto: Sheet | None = None
 ) -> Drawing:
     """Read `plain`, legs stay apart, no line meets itself, a depth is a height, and a missing one is 0.
 
-    `onto` is the grid of the map, if there is one already. Otherwise the drawing chooses its own.
+    `onto` has the grid of the map, if there is one already. Otherwise the drawing chooses its own.
     """
     try:
         drawing = _read(path, dimension, join_crossings, plain, onto)
@@ -114,7 +114,7 @@ def read_widths(path: Path, width_m: float | None) -> tuple[list[Floats], list[f
         raise InputError(f"{path}: {error}") from None
 
 
-def _read(path: Path, dimension: int, join_crossings: bool, plain: bool, onto: Grid | None) -> Drawing:
+def _read(path: Path, dimension: int, join_crossings: bool, plain: bool, onto: Sheet | None) -> Drawing:
     root = _root_of(path)
     lines, grid, notes, to_metres = _lines_of(root, dimension, plain, onto)
     length_m = sum(line.chainage_m[-1] for line in lines)
@@ -173,7 +173,7 @@ def _radios_of(root: _Node, to_metres: Callable[[Floats], Floats]) -> list[tuple
     ]
 
 
-def _lines_of(root: _Node, dimension: int, plain: bool, onto: Grid | None = None) -> _Lines:
+def _lines_of(root: _Node, dimension: int, plain: bool, onto: Sheet | None = None) -> _Lines:
     found = list(_numbered(root, _lines_in))
     drawn, features = [line for _, line in found], [number for number, line in found for _ in line.points]
     if not drawn:
@@ -182,8 +182,8 @@ def _lines_of(root: _Node, dimension: int, plain: bool, onto: Grid | None = None
     missing, points = np.isnan(points[:, 2]), np.nan_to_num(points)
     grid, notes = _grid_of(_crs_of(root), points, dimension == 3 and not plain)
     to_metres: Callable[[Floats], Floats] = np.asarray if grid is None else grid.to_metres
-    if grid and onto and onto.can_take(grid):
-        grid, to_metres = onto, partial(onto.taken, other=grid)
+    if grid and onto and onto.grid.can_take(grid):
+        grid, to_metres = onto.grid, onto.placing(points, grid)
     points = to_metres(points)
     points[missing & (not plain), 2] = np.nan
     if dimension == 3 and missing.any() and not missing.all():

@@ -93,6 +93,11 @@ class Grid(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
         """Whether that one's coordinates can be converted to its own."""
         return other.crs == self.crs or all(crs_named(each.crs).geodetic_crs for each in (self, other))
 
+    def shares_a_datum(self, other: "Grid") -> bool:
+        """If not, the way between them is only an estimate, of which programs use several, metres apart."""
+        plans = (crs_named(each.crs).to_2d().datum for each in (self, other))
+        return len({datum and datum.name.removesuffix(" ensemble") for datum in plans}) == 1
+
     def taken(self, points: Floats, other: "Grid") -> Floats:
         """Points in that one's coordinates, as metres on this grid. The origin is not added."""
         if other.crs != self.crs:

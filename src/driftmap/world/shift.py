@@ -16,6 +16,7 @@ from driftmap.model.source import FaultEvent, LinkEvent, Truth
 from driftmap.world.centre_lines import read_drawing
 from driftmap.world.chance import Chance
 from driftmap.world.closures import ClosurePlanner
+from driftmap.world.datum_shifts import Sheet
 from driftmap.world.decline import decline_tunnels
 from driftmap.world.faults import battery_ends_s, fault_events
 from driftmap.world.grid import Grid
@@ -36,9 +37,9 @@ class Shift:
     """Holds the mine and the routes. Measurements and link events are made as they are asked for."""
 
     def __init__(
-        self, scenario: Scenario, hung: Mapping[int, list[float]] | None = None, grid: Grid | None = None
+        self, scenario: Scenario, hung: Mapping[int, list[float]] | None = None, sheet: Sheet | None = None
     ) -> None:
-        """`hung` is where earlier shifts have left their tags, by id. A drawn mine keeps them, and `grid`."""
+        """`hung` is where earlier shifts have left their tags, by id. A drawn mine keeps them and `sheet`."""
         self.scenario, self.name, self.duration_s = scenario, scenario.name, scenario.duration_s
         self.shared_channel = scenario.radio.shared_channel
         chance = Chance(scenario.seed)
@@ -52,8 +53,7 @@ class Shift:
             tunnels = dig(scenario, digging.generator("layout"))
         else:
             path, plain = Path(scenario.mine.centre_lines), scenario.tags.along == "tunnels"
-            grid = grid and msgspec.structs.replace(grid, origin=())
-            drawing = read_drawing(path, scenario.dimension, scenario.mine.join_crossings, plain, grid)
+            drawing = read_drawing(path, scenario.dimension, scenario.mine.join_crossings, plain, sheet)
             tunnels, grid, self.notes = drawing.tunnels, drawing.grid, drawing.notes
             self.grid = grid and msgspec.structs.replace(grid, origin=scenario.mine.origin)
         self.mine = Mine(GROUPS[scenario.dimension], tunnels)

@@ -4,12 +4,14 @@ A leg is a rectangle with square ends. Legs that meet get a joint, which rounds 
 Where a tunnel stops, at a face or on a narrower tunnel, whatever would reach past that is cut off.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import shapely
 from numpy.typing import NDArray
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -23,6 +25,7 @@ STOREY_M = 2.0  # Floors that are further apart than this, one over the other, a
 _SLAB_M = 4.0
 _ARC = np.radians(np.arange(0, 61, 6))
 _SAME_WAY = np.cos(np.radians(10))  # Lines that leave a spot within this angle are one, drawn twice.
+_CORNER_HALVES = 6  # At that angle, a corner reaches so many half widths along the tunnel that it ends on.
 
 
 class Slabs(NamedTuple):
@@ -54,6 +57,16 @@ class _Arms(NamedTuple):
     roots: Floats
     ways: Floats  # Unit vectors in plan.
     halves_m: Floats
+
+
+class _FarWall(NamedTuple):
+    """Of a narrow tunnel on which a wide one ends."""
+
+    root: Floats  # On the narrow one's centre line.
+    outward: Floats
+    half_m: float
+    reach_m: float
+    rock: shapely.Geometry  # What is behind it, in plan.
 
 
 def densified(line: Floats, step_m: float) -> Floats:
@@ -90,12 +103,12 @@ def slabs_of(lines: Sequence[Floats], widths_m: Sequence[float]) -> Slabs:
         if not onward_m and np.array_equal(stop, lines[0][0]):
             porch = [_porch(stop, arms)]
         elif onward_m < arms.halves_m.max():
-            _cut_at_the_face(slabs, near[slabs.halves_m[near] > onward_m], stop, arms.ways[~is_other])
-            for arm in np.flatnonzero(is_other & (arms.ways @ widest > 0)):
-                left = to_the_left(arms.ways[arm])
-                outward = -np.sign(left @ widest) * left
-                wall = arms.roots[arm] + np.append(onward_m * outward, 0)
-                _cut_at_a_far_wall(slabs, tree, wall, outward, arms.halves_m.max())
+            _cut_at_the_face(
+                slabs, near[slabs.halves_m[near] > onward_m], stop, arms.ways[~is_other], onward_m
+            )
+        for way, wall in _far_walls(arms):
+            rows = _leading_to(stop, way, wall, slabs, tree)
+            slabs.outlines[rows] = shapely.difference(slabs.outlines[rows], wall.rock)
     return _together(slabs.where(shapely.area(slabs.outlines) > 0), *porch)
 
 
@@ -167,26 +180,54 @@ def _porch(portal: Floats, arms: _Arms) -> Slabs:
     return Slabs(portal[None], portal[None], np.array([half_m]), np.array([outline]))
 
 
-def _cut_at_the_face(slabs: Slabs, near: Ints, stop: Floats, ways: Floats) -> None:
-    """A very short last leg may point anywhere, so the face is square to the way that leads there."""
+def _cut_at_the_face(slabs: Slabs, near: Ints, stop: Floats, ways: Floats, onward_m: float) -> None:
+    """A very short last leg may point anywhere, so the face is square to the way that leads there.
+
+    It leaves each slab the half width that goes on from there.
+    """
     vertices = np.vstack([slabs.starts[near], slabs.ends[near], stop])
     vertices = vertices[np.linalg.norm(vertices - stop, axis=1) <= SNAP_M, :2]
+    middles = shapely.linestrings(np.stack([slabs.starts[near, :2], slabs.ends[near, :2]], axis=1))
+    spared = shapely.buffer(middles, onward_m, quad_segs=32)
     for way in ways:
         furthest = vertices[((vertices - stop[:2]) @ way).argmin()]
         rock = _beyond(furthest, -way, slabs.halves_m[near].max() + 2 * SNAP_M)
-        slabs.outlines[near] = shapely.difference(slabs.outlines[near], rock)
+        slabs.outlines[near] = shapely.difference(slabs.outlines[near], shapely.difference(rock, spared))
 
 
-def _cut_at_a_far_wall(
-    slabs: Slabs, tree: shapely.STRtree, wall: Floats, outward: Floats, half_m: float
-) -> None:
-    """Where a wide tunnel ends aslant on a narrow one, its corner would reach through that one's far wall."""
-    rock = _beyond(wall[:2], outward, 4 * half_m)
-    found = slabs.where(rows := tree.query(rock, "intersects"))
-    is_before = (found.middles - wall)[:, :2] @ outward < 0
-    is_level = np.abs(found.abreast(wall)[:, 2] - wall[2]) <= STOREY_M
-    rows = rows[(found.halves_m == half_m) & is_before & is_level]
-    slabs.outlines[rows] = shapely.difference(slabs.outlines[rows], rock)
+def _far_walls(arms: _Arms) -> Iterator[tuple[Floats, _FarWall]]:
+    """Each way by which a tunnel leaves a narrower one, with the wall that its corner would reach through."""
+    halves_m, cosines = arms.halves_m, arms.ways @ arms.ways.T
+    for wide, narrow in np.argwhere((halves_m[:, None] > halves_m) & (cosines >= 0) & (cosines < _SAME_WAY)):
+        root, left = arms.roots[narrow], to_the_left(arms.ways[narrow])
+        outward = -np.sign(left @ arms.ways[wide]) * left
+        is_narrow = halves_m < (halves_m[wide] + halves_m[narrow]) / 2
+        passes = (is_narrow & (cosines[narrow] < 0)).any()
+        # If the narrow one ends here too, it may be the wide one that goes on, round a bend.
+        half_m = halves_m[narrow] if passes else halves_m[cosines[wide] < _SAME_WAY].max()
+        reach_m = _CORNER_HALVES * halves_m[wide]
+        rock = _beyond(root[:2] + half_m * outward, outward, reach_m)
+        for arm in np.flatnonzero(arms.ways @ outward > 0):  # These have been driven through that wall.
+            line = shapely.LineString(arms.roots[arm, :2] + np.outer([-reach_m, reach_m], arms.ways[arm]))
+            rock -= line.buffer(halves_m[arm] + SEAM_M, cap_style="flat")
+        if half_m < halves_m[wide]:
+            yield arms.ways[wide], _FarWall(root, outward, half_m, reach_m, rock)
+
+
+def _leading_to(stop: Floats, way: Floats, wall: _FarWall, slabs: Slabs, tree: shapely.STRtree) -> Ints:
+    """The slabs that the wall stops, of the tunnel that leaves that way, whatever their lines and widths."""
+    found = slabs.where(rows := tree.query(shapely.Point(stop), "dwithin", wall.reach_m))
+    ends = np.stack([found.starts, found.ends], axis=1)
+    is_before = ((ends - wall.root)[..., :2] @ wall.outward <= SNAP_M).all(axis=1)
+    is_stopped = (found.halves_m > wall.half_m) & is_before
+    rows, ends = rows[is_stopped], ends[is_stopped].reshape(-1, 3)
+    is_away = np.linalg.norm(ends - stop, axis=1) > SNAP_M
+    is_at_the_stop = np.linalg.norm(slabs.where(rows).abreast(stop) - stop, axis=1) <= SNAP_M
+    leaving = unit(ends - ends.reshape(-1, 2, 3)[:, ::-1].reshape(-1, 3))
+    firsts = is_at_the_stop & (is_away & (leaving @ way >= _SAME_WAY)).reshape(-1, 2).any(axis=1)
+    pairs = np.flatnonzero(is_away)[KDTree(ends[is_away]).query_pairs(SNAP_M, output_type="ndarray")] // 2
+    _, tunnels = connected_components(coo_array((np.ones(len(pairs)), pairs.T), (len(rows),) * 2), False)
+    return rows[np.isin(tunnels, tunnels[firsts]) | ~is_away.reshape(-1, 2).any(axis=1)]
 
 
 def _beyond(spot: Floats, way: Floats, reach_m: float) -> shapely.Polygon:

@@ -18,6 +18,7 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.model.datum import Datum
 from driftmap.model.errors import InputError
 from driftmap.world.centre_lines import read_widths
+from driftmap.world.datum_shifts import Sheet
 from driftmap.world.grid import Grid
 from driftmap.world.legs import SNAP_M
 from driftmap.world.slabs import SEAM_M, STOREY_M, slabs_of
@@ -81,7 +82,8 @@ class Walls:
         points, own, onto = np.vstack(self._lines), self._grid, msgspec.convert(datum.grid, Grid | None)
         origin = np.pad(datum.origin, (0, 3 - len(datum.origin)))
         if own and onto and onto.can_take(own):
-            points, own = onto.taken(own.from_metres(points), own) + origin, None
+            drawn = own.from_metres(points)
+            points, own = Sheet(onto, datum.marks).placing(drawn, own)(drawn) + origin, None
         elif self.is_origin_assumed or (not (onto and onto.portal) and _lacks_origin(points, datum)):
             points = points + origin
         ends = np.cumsum([len(line) for line in self._lines])

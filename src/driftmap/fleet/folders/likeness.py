@@ -28,15 +28,30 @@ from driftmap.model.measurements import (
 SAME_PLACE_M, SAME_PLACE_SIGMAS = 1.0, 6.0
 LEAST_COMPARED = 3  # With fewer, a wrong survey or a moved tag would pass for another mine.
 # A repeat is so many windows of values that each log has just once, and that lie the same way in both. Single
-# values agree by chance, and count only at a seam or in a row that beats `_CHANCE`. The longest is for
-# readings too coarse to differ in eight.
-_LEAST_BY_WINDOW = {1: math.inf, 8: 16, 32: 100}
+# values agree by chance, and count only at a seam or in a row that beats `_CHANCE`. Those of 32 are for
+# readings too coarse to differ in eight, and those of 36 for gaits.
+_LEAST_BY_WINDOW = {1: math.inf, 8: 16, 32: 100, 36: 16}
 _CHANCE = 1e-6
 _SAMPLED, _AT_ENDS = 10_000, 1_000  # Of a long stream's windows, about so many are kept, and so many more.
 _FAR_POSE = 2**62  # A false closure may name any id at all, and must leave room for the true ones.
 _MIX = np.uint64(0x9E3779B97F4A7C15)
 
 _Reading = tuple[list[float], float]  # A place or a distance, and its sigma.
+
+
+class _Gait(NamedTuple):
+    """What is left of a step when a file is saved with fewer digits. Noise decides which values rise."""
+
+    decimetres: int
+    rises: tuple[bool, ...]
+
+    @classmethod
+    def of(cls, step: Odometry, before: Odometry) -> "_Gait":
+        rises = tuple(now > then for now, then in zip(step.value[:6], before.value, strict=False))
+        return cls(round(10 * abs(step.value[0])), rises)
+
+
+_WINDOWS_OF: dict[type, Iterable[int]] = {PosePrior: (8, 32), Noisy: (1,), _Gait: (36,)}
 
 
 class _Stream(NamedTuple):
@@ -70,6 +85,7 @@ class Likeness:
             defaultdict[type, array](lambda: array("q")),
         )
         seen: Sighting | None = None
+        stepped: Odometry | None = None
         for item in log:
             if not isinstance(item, Noisy):
                 continue
@@ -82,7 +98,12 @@ class Likeness:
             for kind in [PosePrior] if isinstance(item, PosePrior) else [type(item), Noisy]:
                 hashes[kind].append(hash(tuple(item.value)))
                 seqs[kind].append(item.seq)
-            if isinstance(item, Sighting):
+            if isinstance(item, Odometry):
+                gait, stepped = hash(_Gait.of(item, stepped or item)), item
+                if gait not in hashes[_Gait][-1:]:  # Steady driving is the same every day.
+                    hashes[_Gait].append(gait)
+                    seqs[_Gait].append(item.seq)
+            elif isinstance(item, Sighting):
                 if seen and seen.pose == item.pose and seen.landmark != item.landmark:
                     self._note_span(seen, item)
                 seen = item
@@ -91,8 +112,8 @@ class Likeness:
         self.streams = {
             (kind, window): _stream_of(np.array(hashes[kind]), np.array(seqs[kind]), window)
             for kind in hashes
-            for window in _LEAST_BY_WINDOW
-            if len(hashes[kind]) >= window and kind is not (PosePrior if window == 1 else Noisy)
+            for window in _WINDOWS_OF.get(kind, (1, 8, 32))
+            if len(hashes[kind]) >= window
         }
 
     @property

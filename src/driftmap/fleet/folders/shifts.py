@@ -9,6 +9,7 @@ import itertools
 from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -28,6 +29,7 @@ from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_writt
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.sqlite_disk import read_as_written, read_log
 from driftmap.world import Shift
+from driftmap.world.datum_shifts import Sheet
 
 
 class Past(msgspec.Struct, frozen=True):
@@ -72,6 +74,13 @@ class Earlier(msgspec.Struct, frozen=True):
         return [*clocks_s, clocks_s[-1] if clocks_s and not isinstance(day, Waiting) else 0.0]
 
 
+class _Opening(NamedTuple):
+    """A day's first pose, under its own id."""
+
+    pose: int
+    is_declared: bool
+
+
 def today(source: Source) -> Source:
     """The input of the present shift alone."""
     return source.today if isinstance(source, FurtherShift) else source
@@ -102,7 +111,7 @@ class FurtherShift:
         self._unheld = known.origin_robot if earlier.has_frame else None  # As in a converted data set.
         self._clocks_s = earlier.clocks_with(self.today)
         self.start_t = earlier.end_t  # It is added to the day's `t`, so that a log's times never go back.
-        self._start_of = cache(self._find_start)
+        self._opening = cache(self._find_opening)
         added, retired = set(self.robots) - earlier.robots.keys(), earlier.robots.keys() - set(self.robots)
         note = f"shift {earlier.shifts + 1} of this fleet"
         note += f", with seed {self.today.scenario.seed}" if isinstance(self.today, Shift) else ""
@@ -127,8 +136,13 @@ class FurtherShift:
         return measurement.t + self._clocks_s[bisect.bisect_right(starts, measurement.seq) - 1]
 
     def first_pose(self, robot: int) -> int:
-        """What is added to the day's pose ids. An old closure may name a pose that its peer never stored."""
-        return max(self._past(robot).next_pose, self.earlier.named.get(robot, 0))
+        """What is added to the day's pose ids. An old closure may name a pose that its peer never stored.
+
+        Ids that are time stamps would soon run out, and are then counted from the day's first.
+        """
+        unused = max(self._past(robot).next_pose, self.earlier.named.get(robot, 0))
+        lowest = self._opening(robot).pose if unused else 0
+        return unused if unused + lowest <= MAX_ID else max(unused - lowest, 0)
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         return self._stream(robot, first_seq, read_log, self.today.measurements)
@@ -194,16 +208,20 @@ class FurtherShift:
     def _seq_offset(self, robot: int) -> int:
         return self._past(robot).measurements + (self._start_of(robot) is not None)
 
-    def _find_start(self, robot: int) -> Start | None:
+    def _start_of(self, robot: int) -> Start | None:
         """What declares the day's first pose, if that doesn't declare itself."""
         past = self._past(robot)
-        if robot not in self.robots or not past.poses:
+        if not past.poses or (opening := self._opening(robot)).is_declared:
             return None
-        first = next((m for m in self.today.measurements(robot) if not isinstance(m, Survey)), None)
-        if first is None or isinstance(first, Start):
-            return None
-        pose = min(first.from_, first.to) if isinstance(first, Odometry) else first.pose
-        return Start(seq=past.measurements, t=self.start_t, pose=pose + self.first_pose(robot))
+        return Start(seq=past.measurements, t=self.start_t, pose=opening.pose + self.first_pose(robot))
+
+    def _find_opening(self, robot: int) -> _Opening:
+        for m in self.today.measurements(robot) if robot in self.robots else ():
+            if not isinstance(m, Survey):
+                return _Opening(
+                    min(m.from_, m.to) if isinstance(m, Odometry) else m.pose, isinstance(m, Start)
+                )
+        return _Opening(0, True)
 
     def _renumbered(self, m: Measurement, seqs: int, poses: int) -> Measurement:
         seq, t = m.seq + seqs, m.t + self.start_t
@@ -229,4 +247,5 @@ def _another_day(shift: Shift, earlier: Earlier, seed_given: bool) -> Shift:
         mine = replace(
             mine, seed=seed if mine.seed is None else mine.seed, length_m=mine.length_m or length_m
         )
-    return Shift(replace(scenario, mine=mine), earlier.true_tags(), earlier.about.grid)
+    sheet = Sheet(earlier.about.grid, earlier.about.marks()) if earlier.about.grid else None
+    return Shift(replace(scenario, mine=mine), earlier.true_tags(), sheet)
