@@ -6,6 +6,6 @@
 
 **Cause.** `_resets` in `formats/bags/odometry.py` wants a leap of five times the new position's distance from zero. That distance includes the height, and the way that was driven in the silence.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A reset is also a leap in plan, away from where the last speed would have taken it and beyond what braking explains, to a spot that it can have reached from zero meanwhile.
 
-**Test.** `tests/formats/test_untidy_bags.py::test_a_reset_at_a_height_or_after_a_pause_is_a_break`, which is expected to fail.
+**Test.** `tests/formats/test_untidy_bags.py::test_a_reset_at_a_height_or_after_a_pause_is_a_break`.

@@ -6,6 +6,6 @@
 
 **Cause.** `formats/bags/odometry.py` takes all rows of one topic and pair of frames for one path, and never asks whether it leaps to and fro.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Nothing in a bag says which node sent a transform, so odometry that leaps back in over a tenth of its messages is refused, and the message names the setting. Two publishers that are under 10 cm apart still pass.
 
-**Test.** `tests/formats/test_untidy_bags.py::test_two_publishers_of_one_odometry_are_not_mixed`, which is expected to fail.
+**Test.** `tests/formats/test_untidy_bags.py::test_two_publishers_of_one_odometry_are_not_mixed`.

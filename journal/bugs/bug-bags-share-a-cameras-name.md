@@ -6,6 +6,6 @@
 
 **Cause.** `Body` in `formats/bags/frames.py` silently gives a frame with two parents to one of them.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A frame that hangs on this robot and on another takes this robot's mount. Tags on `/tf` under that name could be either's, so they are refused, and the detector's own list is read instead.
 
-**Test.** `tests/formats/test_untidy_bags.py::test_a_camera_with_the_name_of_another_robots_gives_only_its_own`, which is expected to fail.
+**Test.** `tests/formats/test_untidy_bags.py::test_a_camera_with_the_name_of_another_robots_gives_only_its_own`.

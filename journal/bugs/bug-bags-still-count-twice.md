@@ -6,6 +6,6 @@
 
 **Cause.** `each_once` in `formats/bags/sightings.py` compares only different topics, only equal stamps, and only points in the odometry's frame, which move with the time of logging.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Copies are compared in the base's frame, which no clock moves. One has the same stamp and place, or the same digits within a second. On one topic they are compared only along one mount, since two exact cameras must both count.
 
-**Test.** `tests/formats/test_untidy_bags.py::test_a_restated_detection_counts_once`, which is expected to fail.
+**Test.** `tests/formats/test_untidy_bags.py::test_a_restated_detection_counts_once`.

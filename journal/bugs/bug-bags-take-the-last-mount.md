@@ -6,6 +6,6 @@
 
 **Cause.** `_Reader._take_transform` in `formats/bags/messages.py` keeps only the last row of a static transform.
 
-**Fix.** None yet: the bug is open.
+**Fix.** The first thought was to use the mount in force at each detection. But a new mount may as well correct a wrong one, and then the last is right throughout. So both readings are made, and the one in which tags jump less is taken. With no tag seen before and after, the bag is refused.
 
-**Test.** `tests/formats/test_untidy_bags.py::test_a_static_mount_that_changes_moves_no_earlier_sighting`, which is expected to fail.
+**Test.** `tests/formats/test_untidy_bags.py::test_a_static_mount_that_changes_moves_no_earlier_sighting`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_is_copy` in `formats/copies.py` allows only for rounding to six digits.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A value that is exactly another, rounded to three to five places, is a copy. A wider tolerance would merge a parked robot's true sightings. A copy that is both reversed and rounded so coarsely still counts twice.
 
-**Test.** `tests/formats/test_coarse_copies.py::test_a_copy_with_four_decimal_places_counts_once`, which is expected to fail.
+**Test.** `tests/formats/test_coarse_copies.py::test_a_copy_with_four_decimal_places_counts_once`.

@@ -1,12 +1,12 @@
 """An edge that is saved again with fewer digits is one measurement."""
 
 import numpy as np
+import pytest
 
 from driftmap.formats import open_source
-from tests.open_bugs import open_bug_with_control
 
 
-@open_bug_with_control("they count twice", "journal/bugs/bug-copies-rounded-to-four-places.md")
+@pytest.mark.parametrize("trigger", [True, False])
 def test_a_copy_with_four_decimal_places_counts_once(trigger, tmp_path):
     steps = np.random.default_rng(0).normal([1, 0, 0], [0.05, 0.05, 0.01], (30, 3))
     lines = [

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -11,6 +11,7 @@ from driftmap.geometry import Group
 
 SAME_VALUE = 2e-5  # Two copies of a value may each be rounded to six digits.
 _SAME_SIGMAS = 0.05
+_PLACES = range(3, 6)  # A program may also save fewer decimal places.
 
 
 def without_copies(graph: PoseGraph, group: Group) -> list[Edge]:
@@ -41,7 +42,7 @@ def _copies(edges: list[Edge], group: Group) -> Iterator[tuple[Edge, Edge]]:
     values = [
         edge.value if edge.first == edges[0].first else group.inverse(np.array(edge.value)) for edge in edges
     ]
-    cell_m = 2 * SAME_VALUE * (1 + max(math.hypot(*value) for value in values))
+    cell_m = max(2 * SAME_VALUE * (1 + max(math.hypot(*value) for value in values)), 10.0 ** -_PLACES[0] / 2)
     cells: dict[tuple[float, float], list[Edge]] = defaultdict(list)
     for edge, value in zip(edges, values, strict=True):
         x, y = value[0] // cell_m, value[1] // cell_m
@@ -56,10 +57,19 @@ def _has_other_noise(edge: Edge, other: Edge) -> bool:
     return edge.first == other.first and not np.allclose(edge.matrix, other.matrix, 1e-3, 1e-5)
 
 
+def _is_rounded(one: Sequence[float], other: Sequence[float]) -> bool:
+    """Whether they are equal, or either is the other with fewer places."""
+    return one == other or any(
+        all(round(x, places) == y for x, y in zip(fine, coarse, strict=True))
+        for fine, coarse in ((one, other), (other, one))
+        for places in _PLACES
+    )
+
+
 def _is_copy(edge: Edge, other: Edge, group: Group) -> bool:
     if edge.file == other.file and _has_other_noise(edge, other):
         return False  # Such as one edge for the translation, and one for the rotation.
-    if edge.first == other.first and edge.value == other.value:
+    if edge.first == other.first and _is_rounded(edge.value, other.value):
         return True
     value = np.array(edge.value)
     if edge.kind != "between":  # Far from the origin, six digits would also merge what is metres apart.

@@ -1,6 +1,7 @@
 """One robot's drive, from its bag: the path by odometry, and each sighting in the odometry's frame."""
 
 from dataclasses import dataclass, replace
+from itertools import product
 
 import numpy as np
 
@@ -78,13 +79,49 @@ def _axes_of(frame: str) -> Floats | None:
     return next((_AXES[word] for word in frame.lower().split("_")[1:] if word in _AXES), None)
 
 
+def _steadier(as_corrected: list[Seen], as_moved: list[Seen], frames: str) -> list[Seen]:
+    """A new static transform corrects the old, or follows a real move. Only one of those keeps tags still."""
+    pairs = ((a, b) for a in as_corrected for b in as_moved if (a.stream, a.stretch) == (b.stream, b.stretch))
+    apart_m = [np.linalg.norm(a.points - b.points, axis=1) for a, b in pairs]
+    if not (disputed := [each for each in apart_m if each.max() > _LEAST_SIGMA_M]):
+        return as_corrected
+    if all(each.min() > 1e-9 for each in disputed):
+        raise InputError(
+            f"/tf_static gives {frames} another pose during the drive, and no tag is seen before and after. "
+            "If the first pose was wrong, set sensor_offset. If the sensor was moved, cut the bag there"
+        )
+    return min(as_corrected, as_moved, key=_jumpiness)
+
+
+def _jumpiness(sightings: list[Seen]) -> float:
+    return sum(np.square(np.diff(seen.points, axis=0)).sum() for seen in sightings)
+
+
+def _body_of(contents: Contents, base: str, fixed: str, settings: Settings) -> Body:
+    """Two robots' cameras may both have their driver's name."""
+    rivals = Body(contents.transforms, base, fixed, settings.odom_frame).rivals(contents.transforms)
+    own = {stream: rows for stream, rows in contents.transforms.items() if stream not in rivals}
+    body = Body(own, base, fixed, settings.odom_frame)
+    for rival, seen in product(rivals, contents.detections):
+        if seen.child and (seen.parent == rival.child or body.are_in_line(seen.parent, rival.child)):
+            raise InputError(
+                f"{rival.parent} has a frame {rival.child} too, so the tags on {seen.topic} may be either "
+                "robot's; set tags to the list that this robot's detector publishes"
+            )
+    return body
+
+
 def drive_of(contents: Contents, settings: Settings, note: Note) -> Drive:
     contents = of_one_robot(contents)
     fixed, base, odometry = find_odometry(contents, settings, note)
     stretches = stretches_of(odometry, settings, note)
-    body = Body(contents.transforms, base, fixed, settings.odom_frame)
+    body = _body_of(contents, base, fixed, settings)
     detections = own_detections(contents.detections, body, note)
-    sightings = each_once(sightings_of(detections, body, stretches, settings, note))
+    sightings = [*sightings_of(detections, body, stretches, settings, note)]
+    if (remounted := body.remounted(contents.mounts)).remounts:
+        as_moved = [*sightings_of(detections, remounted, stretches, settings, note)]
+        sightings = _steadier(sightings, as_moved, " and ".join(remounted.remounts))
+    sightings = each_once(sightings, body)
     if detections and not sightings:
         raise InputError(
             "no detection has a position while there is odometry. A camera that is not calibrated gives "

@@ -1,10 +1,11 @@
 """ROS's tree of frames: which of them are on the robot, and where."""
 
-from collections.abc import Callable, Mapping
+import copy
+from collections.abc import Callable, Collection, Mapping
 
 import numpy as np
 
-from driftmap.formats.bags.messages import POSE, Row, Stream
+from driftmap.formats.bags.messages import ORDER, POSE, TIME, Row, Stream
 from driftmap.formats.bags.settings import SPACE
 from driftmap.formats.bags.tracks import Track, is_pose
 from driftmap.model.arrays import Floats
@@ -26,12 +27,28 @@ class Body:
         self._fixed = [*filter(None, (odom, odom_name)), *_FIXED_IN_THE_WORLD]
         self._parents: dict[str, str] = {}
         self._rows: dict[str, Floats] = {}
+        self._streams: dict[str, Stream] = {}
+        self.remounts: dict[
+            str, Floats
+        ] = {}  # By bolted frame: its poses, each of which holds until the next.
         # A frame that is given two parents has the one that it is given more often.
         for stream, listed in sorted(transforms.items(), key=lambda item: len(item[1])):
             if (is_given := is_pose(rows := np.array(listed))).any():
                 self._parents[stream.child], self._rows[stream.child] = stream.parent, rows[is_given]
+                self._streams[stream.child] = stream
         *line, top = self._ancestry(base)
         self._root = next(filter(self._is_free, line), top)
+
+    def remounted(self, mounts: Mapping[Stream, list[Row]]) -> "Body":
+        """The same, if each static transform holds from when it was published, and not for the whole bag."""
+        body = copy.copy(self)
+        listed = {
+            name: np.array(mounts[stream]) for name, stream in self._streams.items() if stream in mounts
+        }
+        body.remounts = {
+            name: x[is_pose(x)] for name, x in listed.items() if np.ptp(x[:, POSE], axis=0).any()
+        }
+        return body
 
     @property
     def is_listed(self) -> bool:
@@ -45,22 +62,38 @@ class Body:
         line = self._ancestry(frame)
         return self._root in line and not any(map(self.is_fixed, line[: line.index(self._root)]))
 
+    def rivals(self, transforms: Collection[Stream]) -> set[Stream]:
+        """Those that hang a frame on another robot, though one of that name hangs on this one."""
+        own = {stream.child for stream in transforms if self.carries(stream.parent)} - {self.base}
+        return {
+            x
+            for x in transforms
+            if x.child in own and self.is_elsewhere(x.parent) and not self.is_fixed(x.parent)
+        }
+
+    def are_in_line(self, one: str, other: str) -> bool:
+        """Whether either of two frames hangs under the other."""
+        return one in self._ancestry(other)[1:] or other in self._ancestry(one)[1:]
+
     def is_elsewhere(self, frame: str) -> bool:
         """Whether the tree puts that frame in the world or on another robot."""
         line = self._ancestry(frame)
         is_placed = any(map(self.is_fixed, line)) or line[-1] in self._ancestry(self.base)
         return self.is_fixed(frame) or (self.is_listed and is_placed and not self.carries(frame))
 
-    def pose(self, frame: str, times_s: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
-        """Of a frame that it carries, in the base. `on_the_clock` picks the rows that have those times."""
-        ours, base = (self._in_root(each, times_s, on_the_clock) for each in (frame, self.base))
+    def pose(self, frame: str, seen: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
+        """Of a frame that it carries, in the base, at those detections. `on_the_clock` picks their period."""
+        ours, base = (self._in_root(each, seen, on_the_clock) for each in (frame, self.base))
         return SPACE.between(base, ours)
 
-    def _in_root(self, frame: str, times_s: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
-        poses, line = np.tile(SPACE.identity(), (len(times_s), 1)), self._ancestry(frame)
+    def _in_root(self, frame: str, seen: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
+        poses, line = np.tile(SPACE.identity(), (len(seen), 1)), self._ancestry(frame)
         for name in line[: line.index(self._root)]:
-            rows = self._rows[name]
-            own = Track.of(on_the_clock(rows)).at(times_s) if self._moves(name) else Track.of(rows[:1]).poses
+            rows = self.remounts.get(name, self._rows[name])
+            if self._moves(name):
+                own = Track.of(on_the_clock(rows)).at(seen[:, TIME])
+            else:
+                own = SPACE.normalised(rows[(rows[:, ORDER].searchsorted(seen[:, ORDER]) - 1).clip(0), POSE])
             poses = SPACE.compose(own, poses)
         return poses
 

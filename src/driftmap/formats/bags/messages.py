@@ -38,6 +38,7 @@ class Contents:
     tag_topics: set[str]  # Those that were set.
     odometry: dict[Stream, list[Row]] = field(default_factory=lambda: defaultdict(list))
     transforms: dict[Stream, list[Row]] = field(default_factory=lambda: defaultdict(list))
+    mounts: dict[Stream, list[Row]] = field(default_factory=lambda: defaultdict(list))  # All of `/tf_static`.
     detections: dict[Stream, list[Row]] = field(default_factory=lambda: defaultdict(list))
 
 
@@ -87,6 +88,7 @@ class _Reader:
         tag = self._tag_frame.fullmatch(stream.child)
         if topic.endswith("tf_static"):
             self.contents.transforms[stream] = [row]
+            self.contents.mounts[stream].append(row)
         elif not (tag and (tag[1] or "").isdecimal()):
             self.contents.transforms[stream].append(row)
         elif topic in self.contents.tag_topics or not self._settings.tags:

@@ -18,6 +18,8 @@ from driftmap.model.errors import InputError
 _MOST_VARIANCE = 100.0
 _ERROR_LASTS_S = 0.1  # How long an error in a stated speed is taken to last.
 _LEAP = 5
+_HARDEST_BRAKING_M_S2 = 5.0
+_MOST_LEAPS_BACK = 0.1  # As a share of its messages. A vehicle slows down before it turns back.
 _USUAL_DRIFT = 0.02, 0.01  # In one second, in metres and radians.
 
 
@@ -121,10 +123,11 @@ def _periods(rows: Floats) -> list[Period]:
 
 
 def _unbroken(rows: Floats, is_ever_sure: bool, settings: Settings, note: Note) -> list[Floats]:
+    _require_one_publisher(rows)
     is_lost = ~is_pose(rows) | _is_unsure(rows) & is_ever_sure
     gaps_s = np.diff(rows[:, TIME])
     is_gap = gaps_s > min(settings.longest_gap_s or longest_silence_s(rows[:, TIME]), CLOCK_JUMP_S)
-    if (is_reset := _resets(rows[:, POSITION]) & ~is_lost[1:]).any():
+    if (is_reset := _resets(rows) & ~is_lost[1:]).any():
         note("the odometry is reset to zero, so the path has a break there")
     is_cut = is_gap | is_reset | is_lost[1:] | is_lost[:-1]
     parts = np.split(np.arange(len(rows)), 1 + np.flatnonzero(is_cut))
@@ -140,11 +143,26 @@ def _unbroken(rows: Floats, is_ever_sure: bool, settings: Settings, note: Note) 
     return [rows[part] for part in parts]
 
 
-def _resets(positions: Floats) -> Bools:
-    """The intervals in which it leaps to its origin, much further than it moves just before."""
-    moves_m = np.linalg.norm(np.diff(positions, axis=0, prepend=positions[:1]), axis=1)
-    slack_m = np.linalg.norm(positions[1:], axis=1) + moves_m[:-1] + _USUAL_DRIFT[0]
-    return moves_m[1:] > _LEAP * slack_m
+def _resets(rows: Floats) -> Bools:
+    """The intervals in which it leaps to its origin, or to where it can have driven from there meanwhile."""
+    positions, gaps_s = rows[:, POSITION], np.diff(rows[:, TIME], prepend=rows[:1, TIME])
+    moves = np.diff(positions, axis=0, prepend=positions[:1])
+    slack_m = np.linalg.norm(moves[:-1], axis=1) + _USUAL_DRIFT[0]
+    is_at_zero = np.linalg.norm(moves[1:], axis=1) > _LEAP * (np.linalg.norm(positions[1:], axis=1) + slack_m)
+    # In plan, since a base keeps its height over the floor.
+    expected = moves[:-1, :2] * (gaps_s[1:] / np.maximum(gaps_s[:-1], gaps_s.mean()))[:, None]
+    too_far_m = (np.hypot(*positions[1:, :2].T) - np.hypot(*expected.T)).clip(0)
+    leaps_m = np.hypot(*(moves[1:, :2] - expected).T) - _HARDEST_BRAKING_M_S2 * gaps_s[1:] ** 2 / 2
+    return np.asarray(is_at_zero | (leaps_m > _LEAP * (too_far_m + slack_m)))
+
+
+def _require_one_publisher(rows: Floats) -> None:
+    moves = np.diff(rows[is_pose(rows), POSITION], axis=0)
+    leaps_back = np.vecdot(moves[1:], moves[:-1]) < -((_LEAP * _USUAL_DRIFT[0]) ** 2)
+    if leaps_back.sum() > max(_LEAP, _MOST_LEAPS_BACK * len(moves)):
+        raise InputError(
+            "the odometry leaps to and fro, so two nodes publish it; set odometry to the topic of just one"
+        )
 
 
 def _is_unsure(rows: Floats) -> Bools:

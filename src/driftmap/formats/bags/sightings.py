@@ -5,16 +5,18 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from driftmap.formats.bags.frames import Body
 from driftmap.formats.bags.messages import LOGGED, ORDER, POSITION, STAMP, TIME, VARIANCES, Row, Stream
 from driftmap.formats.bags.odometry import Period, Stretch
 from driftmap.formats.bags.settings import SPACE, Note, Settings
 from driftmap.formats.bags.tracks import by_time
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Bools, Floats
 from driftmap.model.errors import InputError
 
 _SAME_POINT_M = 1e-3  # Transforms round by less, and two cameras differ by more.
+_SAME_DIGITS_M = 1e-5  # No two pictures agree so well.
 _MOST_LATENCY_S = 1.0  # From a picture to its detection.
 
 
@@ -25,6 +27,7 @@ class Seen(NamedTuple):
     stretch: int
     rows: Floats
     points: Floats
+    from_base: Floats  # The same points, in the frame that the odometry moves.
 
     @property
     def variances(self) -> Floats:
@@ -70,8 +73,9 @@ def sightings_of(
             elif stream.parent in offsets:
                 mount = offsets[stream.parent]
             else:
-                mount = body.pose(stream.parent, times_s, period.among)
-            points = SPACE.from_local(SPACE.compose(path.at(times_s), mount), seen[:, POSITION])
+                mount = body.pose(stream.parent, seen, period.among)
+            from_base = SPACE.from_local(mount, seen[:, POSITION])
+            points = SPACE.from_local(path.at(times_s), from_base)
             if not (is_known := np.isfinite(points).all(axis=1)).all():
                 note("detections are left out where a gap in the transforms hides the sensor's pose")
             if not is_known.any():
@@ -82,20 +86,32 @@ def sightings_of(
             ):
                 note(f"tag {stream.tags[0]} is left out, since it moves exactly as {stream.parent} does")
             else:
-                yield Seen(stream, number, seen[is_known], points[is_known])
+                yield Seen(stream, number, seen[is_known], points[is_known], from_base[is_known])
 
 
-def each_once(sightings: Iterable[Seen]) -> list[Seen]:
-    """Without those that another topic has too, stated in another frame."""
+def each_once(sightings: Iterable[Seen], body: Body) -> list[Seen]:
+    """Without those that are also stated in another frame: on another topic, or higher up the same mount."""
     kept: dict[tuple[int, ...], list[Seen]] = defaultdict(list)
-    for seen in sightings:
-        is_new = np.ones(len(seen.rows), dtype=np.bool_)
-        for other in (each for each in kept[seen.stream.tags] if each.stream.topic != seen.stream.topic):
-            _, ours, theirs = np.intersect1d(seen.rows[:, STAMP], other.rows[:, STAMP], return_indices=True)
-            is_new[ours] &= np.linalg.norm(seen.points[ours] - other.points[theirs], axis=1) > _SAME_POINT_M
+    for stream, stretch, rows, points, from_base in sightings:
+        is_new = np.ones(len(rows), dtype=np.bool_)
+        for other in kept[stream.tags]:
+            if other.stream.topic != stream.topic or body.are_in_line(other.stream.parent, stream.parent):
+                is_new &= ~_are_copies(rows, from_base, other.rows, other.from_base)
         if is_new.any():
-            kept[seen.stream.tags].append(seen._replace(rows=seen.rows[is_new], points=seen.points[is_new]))
+            kept[stream.tags].append(Seen(stream, stretch, rows[is_new], points[is_new], from_base[is_new]))
     return [seen for some in kept.values() for seen in some]
+
+
+def _are_copies(rows: Floats, points: Floats, known: Floats, known_points: Floats) -> Bools:
+    """A copy has the stamp and the place of a known detection, or else its very digits at about its time."""
+    timed, known_timed = (
+        np.column_stack([places / _SAME_DIGITS_M, each[:, LOGGED] / _MOST_LATENCY_S])
+        for each, places in ((rows, points), (known, known_points))
+    )
+    is_copy = KDTree(np.nan_to_num(known_timed)).query(np.nan_to_num(timed), p=np.inf)[0] <= 1
+    _, ours, theirs = np.intersect1d(rows[:, STAMP], known[:, STAMP], return_indices=True)
+    is_copy[ours] |= np.linalg.norm(points[ours] - known_points[theirs], axis=1) <= _SAME_POINT_M
+    return np.asarray(is_copy)
 
 
 def _offsets(sensors: set[str], body: Body, settings: Settings) -> dict[str, Floats]:
@@ -125,7 +141,9 @@ def _merged(detections: Mapping[Stream, Floats]) -> Iterator[tuple[Stream, Float
     for (_, tags), streams in alike.items():
         if len(names := sorted({stream.child for stream in streams} - {""})) > 1:
             raise two_tags_error(*names[:2], number=tags[0])
-        rows = np.vstack([detections[stream] for stream in streams])
+        rows, *others = sorted((detections[stream] for stream in streams), key=len, reverse=True)
+        for more in others:
+            rows = np.vstack([rows, more[~_are_copies(more, more[:, POSITION], rows, rows[:, POSITION])]])
         said = np.column_stack([rows[:, STAMP], rows[:, POSITION]])
         yield max(streams, key=lambda each: each.child), rows[np.sort(np.unique(said, True, axis=0)[1])]
 
