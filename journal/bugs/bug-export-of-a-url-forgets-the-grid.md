@@ -6,6 +6,6 @@
 
 **Cause.** `_LoneReader` in `fleet/results.py` reads the robot's status, but not its `datum`.
 
-**Fix.** None yet: the bug is open.
+**Fix.** The export takes the grid from the status's `datum`.
 
-**Test.** `tests/fleet/test_outside_programs.py::test_an_export_by_url_is_on_the_fleets_grid`, which is expected to fail.
+**Test.** `tests/fleet/test_outside_programs.py::test_an_export_by_url_is_on_the_fleets_grid`.

@@ -6,6 +6,6 @@
 
 **Cause.** A forked child inherits the open socket of each `RobotClient`, and reads whichever reply comes next. `_disown` in `fleet/handle.py` drops only the clients of a `Fleet`.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A client notes its process, and connects again in any other. So a plain `RobotClient` is safe too (`tests/fleet/test_forked_clients.py`), and `Fleet` no longer drops its clients.
 
-**Test.** `tests/fleet/test_outside_programs.py::test_forked_workers_of_an_attached_fleet_get_their_own_answers`, which is expected to fail.
+**Test.** `tests/fleet/test_outside_programs.py::test_forked_workers_of_an_attached_fleet_get_their_own_answers`.

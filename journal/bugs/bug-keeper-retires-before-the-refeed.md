@@ -6,4 +6,6 @@ folder, and was at the meeting.
 
 **Cause.** A robot is fed what it lacks only after the meeting, when those who retire have been stopped.
 
-**Open.** `test_a_wiped_robot_gets_its_forces_from_one_that_retires` shows it, as an expected failure.
+**Fix.** If anyone retires, the meeting first feeds each robot what its disk lacks, while the keepers are still there.
+
+**Test.** `test_a_wiped_robot_gets_its_forces_from_one_that_retires`.

@@ -7,4 +7,6 @@ mid-shift, at a milestone's mark. After a SIGTERM all is well.
 **Cause.** With no ledger, `Muster.run` takes the span of the evidence for the `seq`s that were used. A life's marks reach further than its shared
 evidence.
 
-**Open.** `test_a_shift_after_a_power_cut_uses_no_seq_that_peers_have_a_mark_of` shows it, as an expected failure.
+**Fix.** A robot whose log is shorter than its id's marks says how far they reach, as `stored_before`, and the meeting counts those `seq`s as used.
+
+**Test.** `test_a_shift_after_a_power_cut_uses_no_seq_that_peers_have_a_mark_of`.

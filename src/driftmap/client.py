@@ -6,6 +6,7 @@ out a restart or a broken connection by itself, for as long as its patience last
 
 import http.client
 import math
+import os
 import socket
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -154,7 +155,7 @@ class RobotClient:
         except (ValueError, http.client.InvalidURL) as error:
             raise InputError(f"{url!r} is no robot's URL: {error}") from None
         self.url, self.patience_s = url, patience_s
-        self._headers = authorization(fleet_key)
+        self._headers, self._pid = authorization(fleet_key), os.getpid()
 
     def __enter__(self) -> Self:
         return self
@@ -292,6 +293,9 @@ class RobotClient:
 
     def _call(self, method: str, target: str, body: bytes | None = None, held_s: float = 0.0) -> bytes:
         """Its patience begins when the first try ends, since a reply may be held. A silence counts in it."""
+        if self._pid != os.getpid():  # A forked child shares the socket, and would read others' answers.
+            self.close()
+            self._pid = os.getpid()
         give_up_s, pause_s = None, _FIRST_PAUSE_S
         while True:
             reused, silent_s = self._connection.sock is not None, 0.0

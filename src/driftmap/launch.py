@@ -7,7 +7,7 @@ import os
 import resource
 import secrets
 import signal
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Coroutine, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -21,7 +21,7 @@ from driftmap.engines.registry import engine_named
 from driftmap.fleet.auditing.verdict import take_part
 from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.folders.claim import Claim, Findings
+from driftmap.fleet.folders.claim import Claim, Findings, Summons
 from driftmap.fleet.folders.manifest import Manifest, finished_run, kept_source
 from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.machine import Assignment, Machine
@@ -117,9 +117,9 @@ def _assembled(
         stack.callback(nursery.close)
         progress.show("reading the input")
 
-        def gather(disks: RunFolder, staying: Sequence[int], retiring: Sequence[int]) -> Findings:
+        def gather(summons: Summons) -> Findings:
             with contextlib.ExitStack() as relays:
-                muster = Muster(disks, staying, retiring, plan.engine, nursery, progress, relays)
+                muster = Muster(summons, plan.engine, nursery, progress, relays)
                 return Findings(_until_stopped(muster.run(), muster.crew), muster.differing)
 
         folder = RunFolder(site.out)

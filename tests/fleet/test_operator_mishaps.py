@@ -53,7 +53,7 @@ def monday_apart(out, *logs):
 @contextlib.contextmanager
 def next_day(out, *words, **options):
     """None if it is refused."""
-    (out / "fleet.json").unlink()
+    (out / "fleet.json").unlink(missing_ok=True)
     process = start("up", *words, "--from", out, **options)
     try:
         eventually(lambda: (out / "fleet.json").exists() or process.poll() is not None)
@@ -130,7 +130,6 @@ def calm_status(fleet, robot):
     return eventually(status)
 
 
-@open_bug(r"by seq \d+ its log differs", "bug-next-shift-reuses-marked-seqs")
 def test_a_shift_after_a_power_cut_uses_no_seq_that_peers_have_a_mark_of(tmp_path):
     """A closure to an absent robot stands for path that is not yet shared: it is marked, and no evidence."""
     log, out = drive(2, 21), tmp_path / "out"
@@ -144,7 +143,6 @@ def test_a_shift_after_a_power_cut_uses_no_seq_that_peers_have_a_mark_of(tmp_pat
         assert status.settled, status.reason
 
 
-@open_bug("its poses lack the forces", "bug-keeper-retires-before-the-refeed")
 def test_a_wiped_robot_gets_its_forces_from_one_that_retires(tmp_path):
     logs = {robot: msgspec.to_builtins(located(400, robot, step_m=0.1)) for robot in (0, 1)}
     logs[1] += [closure(pose, 0) for pose in range(100, 380, 40)]

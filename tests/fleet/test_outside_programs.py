@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import numpy as np
+import pytest
 
 import driftmap
 from driftmap.fleet.folder import RunFolder
@@ -38,7 +39,7 @@ def python(*words):
     ).stdout
 
 
-@open_bug_with_control("it is another tag's", "journal/bugs/bug-forked-clients-share-a-socket.md")
+@pytest.mark.parametrize("trigger", [True, False])
 def test_forked_workers_of_an_attached_fleet_get_their_own_answers(trigger):
     seen = {"t": 0, "kind": "sighting", "pose": 0, "sigma": [0.05, 0.01]}
     with driftmap.Fleet(robots=1) as fleet:
@@ -46,7 +47,7 @@ def test_forked_workers_of_an_attached_fleet_get_their_own_answers(trigger):
         assert python("-c", PLANNER, fleet.folder, trigger).split() == ["9"], "it is another tag's"
 
 
-@open_bug_with_control("the map is elsewhere", "journal/bugs/bug-export-of-a-url-forgets-the-grid.md")
+@pytest.mark.parametrize("trigger", [True, False])
 def test_an_export_by_url_is_on_the_fleets_grid(trigger, tmp_path):
     draw(tmp_path)
     with driftmap.Fleet(scenario(tmp_path), speed=10) as fleet:

@@ -11,22 +11,17 @@ from pathlib import Path
 import pytest
 
 from driftmap import Fleet
-from driftmap.robot.errors import Refusal
 from tests.fleet.support import entries
 from tests.open_bugs import open_bug_with_control
 from tests.robot.test_front import started
 from tests.robot.toy import body, odometry, prior
 
 
-@open_bug_with_control("the repeat is refused", "a repeat is compared with its nulls")
-def test_a_repeat_may_have_one_more_null_column(trigger):
+def test_a_repeat_may_have_one_more_null_column():
     """A table's writer gives every row all the columns of its batch."""
-    robot, nulls = started(), {"from": None, "to": None} if trigger else {}
+    robot, nulls = started(), {"from": None, "to": None}
     robot.post(body(prior()), 0.0)
-    try:
-        assert robot.post(body(prior() | nulls, odometry(1, 0, 1)), 1.0) == 1
-    except Refusal as refusal:
-        pytest.fail(f"the repeat is refused: {refusal}")
+    assert robot.post(body(prior() | nulls, odometry(1, 0, 1)), 1.0) == 1
 
 
 def peak_bytes(process):

@@ -161,7 +161,6 @@ def _disown() -> None:
     """A forked child may use a fleet, but must neither end it, delete it nor keep it alive."""
     for fleet in _started:
         fleet._opened.pop_all()
-        fleet._clients.clear()
         assert fleet._process.stdin
         fleet._process.stdin.close()
         fleet._process.poll()  # It is not this process's to wait for.

@@ -12,6 +12,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Source
 from driftmap.system.files import require_utf8_name
+from driftmap.world.grid import Grid
 
 ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at 70 measurements a second.
 MAX_SHARDS = 15
@@ -140,6 +141,7 @@ class Waiting:
     robots: Sequence[int]
     name: str = "waiting"
     duration_s: float = 0.0
+    grid: Grid | None = None
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         return iter(())

@@ -21,6 +21,7 @@ from driftmap.fleet.folder import FleetFile, RunFolder, fleet_id_at
 from driftmap.fleet.folders.manifest import Manifest, RemadeError, kept_source
 from driftmap.fleet.folders.shifts import FurtherShift, today
 from driftmap.fleet.offline import copy_of, started
+from driftmap.fleet.plan import Waiting
 from driftmap.formats.export import Trajectory
 from driftmap.formats.text import decoded_json
 from driftmap.formats.timeline import CLOCK_JUMP_S
@@ -35,9 +36,11 @@ from driftmap.robot.admission import MAX_ID
 from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.sqlite_disk import LOG_FILE, owner_of, read_log
 from driftmap.system.cores import core_count, in_parallel
+from driftmap.world.grid import Grid
 
 PATIENCE_S = 5.0
 MAX_WORKERS = 8  # Each may hold a whole robot in memory.
+_OUTSIDE_SIGMAS = 4.0
 
 
 class Results(NamedTuple):
@@ -73,6 +76,15 @@ class _Belief:
             owner in ours and not len(without(ranges, ours[owner]))
             for owner, ranges in other.evidence.included.items()
         )
+
+    def overturns(self, other: "_Belief") -> bool:
+        """Whether it has a landmark in the mine's frame outside that one's error bars."""
+        ours, theirs = (x.landmarks.where(np.isin(x.landmarks.frames, MINE_FRAME)) for x in (self, other))
+        _, own, rows = np.intersect1d(ours.ids, theirs.ids, return_indices=True)
+        if not len(rows):
+            return False
+        sigmas = np.sqrt(theirs.covariances[rows].diagonal(axis1=1, axis2=2))
+        return bool((np.abs(ours.means[own] - theirs.means[rows]) > _OUTSIDE_SIGMAS * sigmas).any())
 
     def is_behind(self, other: "_Belief") -> bool:
         """Whether that one has heard of this robot, and has evidence that this one lacks."""
@@ -114,17 +126,28 @@ def results_in(path: Path | str, robot: int | None, fleet_key: str, engine: str 
     if unlike := [each.robot for each in ranked if each.dimension not in (None, dimension)]:
         notes.append(f"{_named(sorted(unlike))}: left out, as the map is in {dimension}D; see --robot")
     ranked = [each for each in ranked if each.robot not in unlike]
-    best = ranked[0]
-    behind = [x.robot for x in ranked if x.from_disk and len(x.trajectory.times_s) and x.is_behind(best)]
-    # What the fleet has learnt since may have moved the map, and their paths must move with it.
-    taught = {x.robot: x for x in reader.attempts(behind, best.robot) if isinstance(x, _Belief)}
-    if taught:
-        notes.append(f"{_named(sorted(taught))}: behind robot {best.robot}, so placed with its evidence")
-    ranked = [taught.get(each.robot, each) for each in ranked]
+    ranked = _in_agreement(ranked, reader, may_overrule=robot is None)
     landmarks, told = _landmarks_of(ranked, robot is not None, len(robots))
     ranked.sort(key=lambda each: each.robot)
     trajectories = {each.robot: each.trajectory for each in ranked}
     return Results(landmarks, trajectories, reader.source, notes + told)
+
+
+def _in_agreement(ranked: list[_Belief], reader: "_Reader", may_overrule: bool) -> list[_Belief]:
+    """What the first has learnt since a robot stopped may move the map, and so may what that one knows."""
+    best = ranked[0]
+    behind = [x.robot for x in ranked if x.from_disk and len(x.trajectory.times_s) and x.is_behind(best)]
+    if taught := reader.taught(behind, [best.robot]):
+        reader.notes.append(
+            f"{_named(sorted(taught))}: behind robot {best.robot}, so placed with its evidence"
+        )
+    if wiser := sorted(robot for robot, each in taught.items() if may_overrule and each.overturns(best)):
+        linked = [x.robot for x in ranked if x.robot in best.evidence.included or x is best]
+        taught |= reader.taught(linked, [best.robot, *wiser[:MAX_WORKERS]])
+        reader.notes.append(
+            f"{_named(wiser)}: stopped with news that moves the map, so all are placed with it"
+        )
+    return [taught.get(each.robot, each) for each in ranked]
 
 
 def _named(robots: Iterable[int]) -> str:
@@ -187,14 +210,17 @@ class _Reader(ABC):
     def _saved(self, robot: int) -> _Belief | None:
         return None
 
-    def attempts(self, robots: Sequence[int], *neighbours: int) -> list[_Belief | str]:
-        """One that is read from its disk first hears what those neighbours' disks hold."""
+    def taught(self, robots: Sequence[int], neighbours: Sequence[int]) -> dict[int, _Belief]:
+        """What their disks give, once each has heard what those neighbours' disks hold."""
+        return {each.robot: each for each in self.attempts(robots, neighbours) if isinstance(each, _Belief)}
+
+    def attempts(self, robots: Sequence[int], neighbours: Sequence[int] = ()) -> list[_Belief | str]:
         return list(in_parallel(partial(self._attempt, neighbours), robots, min(core_count(), MAX_WORKERS)))
 
     def _attempt(self, neighbours: Sequence[int], robot: int) -> _Belief | str:
         """The robot's belief, or why there is none. One robot's loss must not cost the others' paths."""
-        cause = ""
-        for read in (self._saved, self._running, partial(self._from_disk, neighbours)):
+        cause, from_disk = "", partial(self._from_disk, neighbours)
+        for read in [from_disk] if neighbours else (self._saved, self._running, from_disk):
             try:
                 if belief := read(robot):
                     return replace(belief, failure=cause) if robot in self._urls else belief
@@ -309,10 +335,12 @@ class _LoneReader(_Reader):
             return
         try:
             with RobotClient(place, fleet_key=fleet_key, patience_s=PATIENCE_S) as client:
-                self._robot = client.status().robot
+                status = client.status()
         except RobotError as error:
             raise InputError(str(error)) from None
-        self._urls = {self._robot: place}
+        self._robot, self._urls = status.robot, {status.robot: place}
+        if status.datum and status.datum.grid:
+            self.source = Waiting([status.robot], grid=msgspec.convert(status.datum.grid, Grid))
 
     def robots(self) -> list[int]:
         return [self._robot]

@@ -145,7 +145,7 @@ def _parse(text: msgspec.Raw) -> Measurement:
 
 
 def same_measurement(one: msgspec.Raw, other: msgspec.Raw) -> bool:
-    """Whether two valid texts say the same, whatever their spacing, key order or spelled-out defaults."""
+    """Whether two valid texts say the same, whatever their spacing, key order, nulls or stated defaults."""
     if one == other:
         return True
     measurement = _decode_measurement(one)
@@ -153,7 +153,7 @@ def same_measurement(one: msgspec.Raw, other: msgspec.Raw) -> bool:
         return False
     known = measurement.__struct_encode_fields__
     first, second = (
-        {name: value for name, value in msgspec.json.decode(text).items() if name not in known}
+        {name: x for name, x in msgspec.json.decode(text).items() if name not in known and x is not None}
         for text in (one, other)
     )
     return _same_json(first, second)

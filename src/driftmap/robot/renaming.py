@@ -23,6 +23,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Measurement, PeerSighting, Start
 from driftmap.robot.admission import MAX_ID, Admitted
 from driftmap.robot.back import Back
+from driftmap.robot.departures import Departure, note_departure
 from driftmap.robot.disk import Disk, MemoryDisk
 from driftmap.robot.errors import DiskFullError
 from driftmap.robot.front import STEP_GAP_S
@@ -60,6 +61,7 @@ def rename(folder: Path, new_id: int, engine: EngineFactory, first: int | None =
             with closing(SqliteDisk(draft, new_id)) as new:
                 farewell = copy_drive(robot, old, new_id, new, engine, life := secrets.randbits(32), first)
             renamed = Renamed.of(robot, old, farewell.move)
+            note_departure(folder, Departure.of(robot, renamed.first, _from(Log(old), renamed.first)))
             old.close_log()
             if renamed.first:
                 kept.mkdir(exist_ok=True)

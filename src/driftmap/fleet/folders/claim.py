@@ -4,7 +4,8 @@ Whatever can be refused is refused before the folder's run is touched, and a `ch
 """
 
 import contextlib
-from collections.abc import Callable, Collection, Sequence
+import tempfile
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -39,8 +40,17 @@ class Findings(NamedTuple):
     differing: Collection[int] = ()  # Those who retire with a log that is not what they have shared.
 
 
-# Runs the robots that stay and those that retire, on that folder's disks. See `Muster.run`.
-Gather = Callable[[RunFolder, Sequence[int], Sequence[int]], Findings]
+class Summons(NamedTuple):
+    """Who meets before a further shift."""
+
+    folder: RunFolder
+    staying: Sequence[int]
+    retiring: Sequence[int]
+    stand_ins: Mapping[int, Path]  # Disks for those who retire with no sound log. The rest are in the folder.
+    whole_logs: Mapping[int, Path]  # For those who are first fed what their disks lack.
+
+
+Gather = Callable[[Summons], Findings]  # See `Muster.run`.
 
 
 class Claim:
@@ -220,17 +230,32 @@ class Claim:
             entries = entries_in(before) or Entries(rewound=True)
             self._tips, strangers = entries.sure_tips(), entries.strangers(before)
             succession, shift = checked(entries.used, strangers)
-            draft, retiring = self._drafted(), [r for r in succession.sound() if r not in shift.robots]
+            succession.keep_logs(draft := self._drafted())
             if not self._in_place:
                 succession.copy_disks(draft)
-            if retiring or not all(entries.vouch_for(r, before.disk(r)) for r in shift.robots):
-                spanned, differing = gather(before if self._in_place else draft, shift.robots, retiring)
+            summons = self._summons(succession, before if self._in_place else draft, shift.robots, stack)
+            if summons.retiring or not all(entries.vouch_for(r, before.disk(r)) for r in shift.robots):
+                spanned, differing = gather(summons)
                 known = {r: past.used for r, past in succession.earlier.robots.items() if r not in differing}
                 beyond = {robot: end for robot, end in spanned.items() if end > known.get(robot, 0)}
                 if beyond or differing:
                     succession, shift = checked(known | beyond, {*strangers, *differing})
-            succession.keep_logs(draft)
+                    succession.keep_logs(draft)
+                    again = self._summons(succession, summons.folder, shift.robots, stack)
+                    if again.whole_logs.keys() & {*beyond, *differing}:
+                        gather(again)
             return shift
+
+    def _summons(
+        self, succession: Succession, folder: RunFolder, staying: Sequence[int], stack: contextlib.ExitStack
+    ) -> Summons:
+        """Once a robot has retired, no log that is fed later can agree closures with it."""
+        draft, sound, lacking = self._drafted(), succession.sound(), succession.lacking()
+        retiring, stand_ins = sorted({*sound, *lacking} - {*staying}), {}
+        for robot in {*retiring} - {*sound}:
+            stand_ins[robot] = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=draft.path)))
+        whole_logs = {robot: draft.earlier_disk(robot) for robot in lacking if retiring}
+        return Summons(folder, staying, retiring, stand_ins, whole_logs)
 
     def _require_same_fleet(self, last: Manifest, before: RunFolder) -> None:
         if len(last.plan.hosts) > 1:

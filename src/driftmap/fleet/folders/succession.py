@@ -10,7 +10,7 @@ import itertools
 import math
 import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,11 +26,12 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey, encodable, encode_batch
 from driftmap.model.source import Source, Truth, as_written
 from driftmap.robot.admission import MAX_ID, Admitted, check_values, parse_batch
+from driftmap.robot.departures import departures_in
 from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.log import ENTRY_MEASUREMENTS, Log
 from driftmap.robot.sqlite_disk import LOG_FILE, MARK_FILE, SqliteDisk, read_batches, read_log
 from driftmap.system.cores import core_count, in_parallel
-from driftmap.system.files import locked
+from driftmap.system.files import locked, remove
 from driftmap.world import Shift
 
 SAME_PLACE_M = 0.01
@@ -83,6 +84,7 @@ class Succession:
         self._folder, self._last, self._used, self._differing = folder, last, used, differing
         self._before = before or Earlier(0, {}, 0.0, 0.0, None, [], None, recorded=False)
         on_disks = [int(disk.name) for disk in folder.disks() if disk.name.isdecimal()]
+        self._departures = [x for r in on_disks for x in departures_in(folder.disk(r)) if x.robot != r]
         robots = sorted({*on_disks, *self._before.robots, *used})
         logs = zip(robots, in_parallel(self._read, robots, core_count()), strict=True)
         self._logs = {robot: log for robot, log in logs if log.past.used or robot in on_disks}
@@ -93,6 +95,24 @@ class Succession:
         logs = self._logs.items()
         return [r for r, log in logs if not log.flaw and (self._folder.disk(r) / LOG_FILE).exists()]
 
+    def lacking(self) -> list[int]:
+        """The last shift's robots whose disks lack measurements that `keep_logs` has."""
+        worked = self._last.robots if self._last else self._logs
+        return [robot for robot, log in self._logs.items() if log.past.unheld and robot in worked]
+
+    def _renamed_from(self, robot: int) -> int | None:
+        """The seq from which the copies of its log are of a drive that now has another id."""
+        for gone in sorted(each for each in self._departures if each.robot == robot):
+            copies: list[Iterable[Measurement]] = [
+                itertools.islice(_readable(self._folder.earlier_disk(robot)), gone.first, None)
+            ]
+            if self._last and robot in self._last.robots:
+                copies.append(self._last.measurements(robot, gone.first))
+            with suppress(DamagedLogError):
+                if any(map(gone.is_of, copies)):
+                    return gone.first
+        return None
+
     def _read(self, robot: int) -> _Log:
         past = self._before.robots.get(robot) or Past()
         disk, copy = self._folder.disk(robot), self._folder.earlier_disk(robot)
@@ -102,9 +122,14 @@ class Succession:
                     disk, MARK_FILE, os.O_RDONLY, "a robot's folder", f"a robot is still running on {disk}"
                 )
             )
-        held, flaw = (0, _differs(disk)) if robot in self._differing else _extent(disk, copy)
+        used = max(self._used.get(robot, 0), past.used)
+        if (end := self._renamed_from(robot)) is not None:
+            seqs = tuple(min(seq, end) for seq in past.shift_seqs)
+            past, used = Past(min(past.measurements, end), shift_seqs=seqs), min(used, end)
+        held, flaw = (0, _differs(disk)) if robot in self._differing else _extent(disk, copy, end)
         base, in_base = (disk, held) if held >= past.measurements else (copy, _extent(copy)[0])
-        used = max(self._used.get(robot, 0), past.used, past.measurements, held)
+        used = max(used, past.measurements, held)
+        in_base = min(in_base, used)
         admitted, count, end_t, stored_s = Admitted(robot), 0, 0.0, 0.0
 
         def whole() -> Iterator[Measurement]:
@@ -274,7 +299,8 @@ class Succession:
             copy_disk(self._folder.disk(robot), to.disk(robot))
 
     def keep_logs(self, to: RunFolder) -> None:
-        """Fill its `earlier/`."""
+        """Fill its `earlier/` afresh."""
+        remove([to.earlier])
         to.earlier.mkdir(parents=True)
         for robot, log in self._logs.items():
             place = to.earlier / str(robot)
@@ -312,9 +338,9 @@ def _admissible(shift: FurtherShift, robot: int) -> Iterator[Measurement]:
         raise InputError(f"robot {robot} would refuse {shift.name}, once it is counted on: {error}") from None
 
 
-def _extent(disk: Path, copy: Path | None = None) -> tuple[int, str]:
+def _extent(disk: Path, copy: Path | None = None, compared: int | None = None) -> tuple[int, str]:
     """How many measurements a log has; or none, and why, if it is damaged or departs from its `copy`."""
-    count, earlier = 0, _readable(copy) if copy else iter(())
+    count, earlier = 0, itertools.islice(_readable(copy) if copy else (), compared)
     try:
         for count, item in enumerate(read_log(disk), 1):
             if item != next(earlier, item):

@@ -53,12 +53,14 @@ class Joining:
     def _unused(self, robot: int | None) -> int:
         source, members = self._job.source, self._machine.crew.members
         used = {*members, *(source.earlier.robots if isinstance(source, FurtherShift) else ())}
+        disks = (disk for disk in self._job.folder.disks() if disk.name.isdecimal() and any(disk.glob("*")))
 
         def is_free(number: int) -> bool:
             return number <= MAX_ID and number not in used
 
         if robot is None:
             used.update(self._named())  # Or their closures would place the newcomer.
+            used.update(int(disk.name) for disk in disks)
             last = max((x for x in members if x not in stations_of(source)), default=-1)
             return next(filter(is_free, itertools.chain(range(last + 1, MAX_ID), itertools.count())))
         if robot in members:

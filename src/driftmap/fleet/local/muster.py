@@ -9,13 +9,15 @@ import math
 import secrets
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from http import HTTPStatus
 
 import msgspec
 import numpy as np
 
+from driftmap.client import RobotClient, RobotError
 from driftmap.fleet.calls import CALL_ERRORS, open_session
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.folders.claim import Summons
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew, Member
 from driftmap.fleet.local.nursery import Nursery
@@ -29,6 +31,7 @@ from driftmap.model.ranges import merged, size_of, without
 from driftmap.model.source import LinkEvent
 from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
+from driftmap.robot.sqlite_disk import read_as_written
 from driftmap.system.cores import core_count
 
 LOOK_S = 0.25  # Between rounds of statuses; or as long as one took, which leaves slow robots time to work.
@@ -67,14 +70,13 @@ class Muster:
 
     def __init__(
         self,
-        folder: RunFolder,
-        staying: Sequence[int],
-        retiring: Sequence[int],
+        summons: Summons,
         engine: str,
         nursery: Nursery,
         progress: Progress,
         stack: contextlib.ExitStack,
     ) -> None:
+        folder, staying, retiring, stand_ins, self._whole_logs = summons
         self._staying, self._retiring, self._progress = set(staying), set(retiring), progress
         self.differing: set[int] = set()  # Those who retire with a log that is not what they have shared.
         # The most that the statuses have shown of each kind of headway, and when any last rose.
@@ -84,7 +86,7 @@ class Muster:
 
         def member(robot: int) -> Member:
             port, relay = stack.enter_context(reserve_port()).getsockname()[1], self._airwaves.uplinks[robot]
-            disk = str(folder.disk(robot))
+            disk = str(stand_ins.get(robot, folder.disk(robot)))
             settings = Settings(
                 robot=robot, folder=disk, engine=engine, http_port=port, relay=relay, fleet_key=key
             )
@@ -93,7 +95,7 @@ class Muster:
         self.crew = Crew(nursery, list(map(member, robots)), folder, nursery.clock, progress)
 
     async def run(self) -> dict[int, int]:
-        """Returns how many `seq`s of each robot the evidence spans. Raises `FleetError` if it fails."""
+        """Returns how many `seq`s each robot is known to have used. Raises `FleetError` if it fails."""
         crew, robots = self.crew, list(self.crew.members)
         async with contextlib.AsyncExitStack() as stack:
             for relay in self._airwaves.relays:
@@ -105,6 +107,9 @@ class Muster:
             await self._airwaves.play()
             await crew.restart(robots)
             await crew.until_started(robots)
+            if self._whole_logs:
+                await self._until_calm()
+                await asyncio.gather(*(asyncio.to_thread(self._feed, robot) for robot in self._whole_logs))
             held = await self._hand_over()
             statuses = {robot: await self._ask(robot, "status") for robot in robots}
             await crew.stop(robots)
@@ -116,7 +121,18 @@ class Muster:
                     raise InputError(f"robot {robot} can't work another shift as it is: {status.reason}")
                 self.differing.add(robot)
         whole = _union(list(held.values()))
-        return {owner: int(ranges[-1, 1]) + 1 for owner, ranges in whole.items() if len(ranges)}
+        spans = {owner: int(ranges[-1, 1]) + 1 for owner, ranges in whole.items() if len(ranges)}
+        for robot, status in statuses.items():
+            spans[robot] = max(spans.get(robot, 0), status.engine.get("stored_before", 0))
+        return spans
+
+    def _feed(self, robot: int) -> None:
+        with RobotClient(self.crew.members[robot].local_url) as client:
+            try:
+                client.post(read_as_written(self._whole_logs[robot], client.post([]) + 1))
+            except RobotError as error:
+                if error.status != HTTPStatus.CONFLICT:  # That says that the fleet has another log of its id.
+                    raise FleetError(f"robot {robot} can't be fed what its disk lacks: {error}") from None
 
     async def _hand_over(self) -> dict[int, _Held]:
         best, grown_s = -1, time.monotonic()
