@@ -29,3 +29,14 @@ def test_a_fleet_does_not_resume_on_a_log_that_has_been_given_another_id(tmp_pat
     (day / "robots/1.jsonl").rename(day / "robots/7.jsonl")
     with pytest.raises(InputError, match="were fed other measurements"):
         begin(tmp_path / "out", day, settle_s=None)
+
+
+@pytest.mark.parametrize("was_killed", [False, True])
+def test_nor_does_it_if_the_old_ids_disk_has_been_wiped(tmp_path, was_killed):
+    day = record(tmp_path / "day", {0: drive(0), 1: drive(1)})
+    work(out := tmp_path / "out", day, finished=False, settle_s=None)
+    for file in *out.glob("robots/1/*"), *[out / "used-seqs.json"] * was_killed:
+        file.unlink()
+    (day / "robots/1.jsonl").rename(day / "robots/7.jsonl")
+    with pytest.raises(InputError, match="were fed other measurements"):
+        begin(out, day, settle_s=None)

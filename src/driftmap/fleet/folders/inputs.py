@@ -5,10 +5,13 @@ import itertools
 import math
 import os
 import shutil
+import zlib
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
 
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.folders.ledger import entries_in
@@ -115,9 +118,26 @@ def has_fed(source: Source, folder: RunFolder) -> bool:
 
 def replaces_a_robot(source: Source, folder: RunFolder, added: Collection[int]) -> bool:
     """Whether the input has a new robot, and lacks one that it fed, whose evidence the fleet still has."""
-    here = {int(disk.name) for disk in folder.disks() if disk.name.isdecimal()}.difference(added)
+    entries = entries_in(folder)  # Without them, an empty disk may have been wiped.
+    here = {int(disk.name) for disk in folder.disks() if disk.name.isdecimal()}
+    here = here.union(entries.used if entries else ()).difference(added)
     gone = here.difference(source.robots)
-    return not here.issuperset(source.robots) and any(marked_in(folder.disk(robot)) >= 0 for robot in gone)
+    was_fed = (not entries or entries.used.get(r) or marked_in(folder.disk(r)) >= 0 for r in gone)
+    return not here.issuperset(source.robots) and any(was_fed)
+
+
+def fingerprint_of(source: Source) -> int:
+    """Machines that have different copies of an input differ in it. It allows for their rounding."""
+    if isinstance(source, Shift):
+        scenario = msgspec.json.decode(source.scenario_json())
+        scenario["mine"]["centre_lines"] = None  # Its path may differ.
+        return zlib.crc32(msgspec.json.encode(scenario) + _in_centimetres(np.vstack(source.centre_lines())))
+    begun = (m for robot in source.robots for m in itertools.islice(source.measurements(robot), _COMPARED))
+    return zlib.crc32(_in_centimetres([value for m in begun for value in getattr(m, "value", ())]))
+
+
+def _in_centimetres(values: ArrayLike) -> bytes:
+    return (np.round(values, 2) + 0.0).astype("<f8").tobytes()  # The sum takes the sign from a zero.
 
 
 def has_nearly_fed(source: Source, folder: RunFolder) -> bool:

@@ -15,6 +15,7 @@ import msgspec
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, named
 from driftmap.fleet.folder import FleetFile, RunFolder, is_same_start
+from driftmap.fleet.folders.inputs import fingerprint_of
 from driftmap.fleet.folders.ledger import Ledger
 from driftmap.fleet.folders.shifts import FurtherShift
 from driftmap.fleet.local.airwaves import Airwaves
@@ -75,6 +76,7 @@ class Machine:
         self.job, self.progress, self._stack = job, progress, stack
         self.clock, self._datum = nursery.clock, datum_of(job.source)
         options = f"{plan.fingerprint} {len(job.source.robots)} {job.source.duration_s}"
+        options += f" {fingerprint_of(job.source)}" if len(plan.hosts) > 1 else ""
         self.roll = Roll(layout, job.index, options, plan.patience_s, self.clock, job.pace)
         may_return = len(job.plan.hosts) > 1 and job.plan.settle_s is not None
         self.receipts = Receipts(job.folder.receipts) if may_return else None
