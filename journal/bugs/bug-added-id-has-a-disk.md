@@ -5,4 +5,6 @@ robot's disk, and its first post gets 409. If the file stays, the vehicle gets t
 
 **Cause.** `Joining._unused` looks at the running robots, earlier shifts and closures, but not at the disks in the folder or at the ledger.
 
-**Open.** `test_an_added_vehicle_gets_no_id_that_has_left_the_input` shows it, as an expected failure.
+**Fix.** An id whose folder holds anything is not given out.
+
+**Test.** `test_an_added_vehicle_gets_no_id_that_has_left_the_input`.

@@ -5,4 +5,6 @@ a peer. Its 1,227 measurements then count under both 7 and 8, and the robots say
 
 **Cause.** Only `Marks.renounce` checks that a drive has no other new id, and it sees only the backup's archive. Holders accept two moves of one life.
 
-**Open.** `test_a_backup_from_before_a_rename_counts_once_under_a_third_id` shows it, as an expected failure.
+**Fix.** A life goes with the mover that has most of it, and among equals with the one that first had company. The other is [a copy](bug-renamed-backup-erases-the-first-drive.md).
+
+**Test.** `test_a_backup_from_before_a_rename_counts_once_under_a_third_id`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Drive._turned` in `formats/bags/drive.py` turns each stretch's poses, and not its drifts.
 
-**Fix.** None yet: the bug is open.
+**Fix.** The drifts are turned with the poses.
 
-**Test.** `tests/formats/test_bag_axes_and_clocks.py::test_an_optical_frames_noise_is_turned_with_it`, which is expected to fail.
+**Test.** `tests/formats/test_bag_axes_and_clocks.py::test_an_optical_frames_noise_is_turned_with_it`.

@@ -6,6 +6,6 @@
 
 **Cause.** `results_in` in `fleet/results.py` takes the robot with the most measurements for the best informed. That one is never told what the others know, and they are not ranked again once they have heard from it.
 
-**Fix.** None yet: the bug is open.
+**Fix.** If the best informed robot is down, the best running one hears from it too. If that moves the map, every robot is placed with both.
 
-**Test.** `tests/fleet/test_export_of_stale_robots.py::test_a_dead_robots_backlog_brings_back_no_refuted_prior`, which is expected to fail.
+**Test.** `tests/fleet/test_export_of_stale_robots.py::test_a_dead_robots_backlog_brings_back_no_refuted_prior`.

@@ -6,6 +6,6 @@
 
 **Cause.** `results_in` in `fleet/results.py` tells a robot that is down what the fleet has learnt only if it has a path. Its landmarks have a say all the same.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Every robot that is down and behind is told, with or without a path.
 
-**Test.** `tests/fleet/test_export_of_stale_robots.py::test_a_dead_surveyor_brings_back_no_dispute`, which is expected to fail.
+**Test.** `tests/fleet/test_export_of_stale_robots.py::test_a_dead_surveyor_brings_back_no_dispute`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Bags` in `formats/bags/source.py` has one `start_s`, the first bag's, and so has `about.json`.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `about.json` has `leads_s`, by robot. The export of a further shift still uses one clock for each day.
 
-**Test.** `tests/formats/test_bag_axes_and_clocks.py::test_a_later_bags_path_is_exported_on_its_own_clock`, which is expected to fail.
+**Test.** `tests/formats/test_bag_axes_and_clocks.py::test_a_later_bags_path_is_exported_on_its_own_clock`.

@@ -5,4 +5,6 @@ The robots say "settled", with tags that are up to 39 m and 2,500 sigma from the
 
 **Cause.** The machines compare only their options, the number of robots and the shift's length. Nothing in `Machine`'s fingerprint depends on what else the input holds.
 
-**Open.** `test_a_machine_with_another_copy_of_the_input_is_turned_away` shows it, as an expected failure.
+**Fix.** The fingerprint has the whole scenario and its tunnels, or each robot's first 100 values, to a centimetre so that rounding can't part two machines. Recordings that differ only later still join.
+
+**Test.** `test_a_machine_with_another_copy_of_the_input_is_turned_away`.

@@ -9,4 +9,7 @@ backup. The command is refused if the backup has heard a peer first.
 
 **Cause.** `Marks._in_common` knows only the lives in the backup's own archive, so it can't see that the life which it renounces went on. The holders can see that, and cast the life out anyway.
 
-**Open.** `test_renaming_a_backup_costs_the_first_drive_nothing` shows it, as an expected failure.
+**Fix.** The command can't tell: renaming the first drive's own disk gives it the very same inputs. So the holders judge each move, by the rule that the command used (`Lineage.in_common`).
+A life's sums can't be cut at a `seq`, so the whole life stays, and the copy is cast out under its new id. That robot stalls, and a second `rename` moves just what it has added (`test_copied_drives.py`).
+
+**Test.** `test_renaming_a_backup_costs_the_first_drive_nothing`.

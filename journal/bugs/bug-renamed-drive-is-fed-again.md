@@ -8,4 +8,7 @@ An operator can be led to do the same by hand. A backup from before the rename s
 
 **Cause.** `Succession._read` takes a disk that was renamed for one that was lost. Nor does a robot or a holder notice that a new life of the old id has the same log as the life that moved.
 
-**Open.** `test_a_renamed_drive_is_not_fed_to_its_old_id_again` and `test_a_renamed_drive_counts_once_if_it_is_posted_to_its_old_id` show it, as expected failures.
+**Fix.** `rename` notes in the folder what it has moved, with checksums, and a further shift cuts its copies of that drive there. Comparing the logs alone would take two
+made-up drives that begin alike for one. `test_a_renamed_drive_is_not_fed_to_its_old_id_again` shows it.
+
+**Open.** A client can still post the drive to its old id. `test_a_renamed_drive_counts_once_if_it_is_posted_to_its_old_id` shows that, as an expected failure.

@@ -5,4 +5,6 @@ It resumes, and 985 measurements count under both ids. The robots say "settled",
 
 **Cause.** `replaces_a_robot` asks only the disk of the robot that has left the input whether it was fed. The ledger and the copy of the input know better. This is what [an earlier fix](bug-resume-on-other-robots.md) left.
 
-**Open.** `test_a_wiped_robots_renamed_file_is_another_input` shows it, as an expected failure.
+**Fix.** The ledger is asked too. With no ledger, an empty disk may have been wiped, and counts as fed.
+
+**Test.** `test_a_wiped_robots_renamed_file_is_another_input`.

@@ -5,4 +5,6 @@ none of its 821 measurements, though the fleet's folder has them all, and `run` 
 
 **Cause.** `Claim._follow` brings to the meeting only the robots in `Succession.sound`. A log is made whole in `earlier/` after the meeting, and only robots that stay are fed from there.
 
-**Open.** `test_a_robot_that_retires_without_its_disk_hands_over_its_kept_log` shows it, as an expected failure.
+**Fix.** `earlier/` is filled before the meeting, which feeds from it. A robot with no sound log comes on an empty stand-in disk, so that its damaged one stays as it is. What only its archive held of other robots is not handed over.
+
+**Test.** `test_a_robot_that_retires_without_its_disk_hands_over_its_kept_log`.

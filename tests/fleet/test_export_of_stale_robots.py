@@ -4,7 +4,7 @@ from driftmap import Fleet
 from driftmap.fleet.results import results_in
 from tests.fleet.days import drive
 from tests.fleet.test_export_choice import numbered
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
 def survey(tag, moved_m=0.0, **more):
@@ -25,7 +25,7 @@ def live_and_exported(folder, shared, later):
         return fleet.robot(0).map(), results_in(folder, None, "").landmarks
 
 
-@open_bug_with_control("the export is stale", "journal/bugs/bug-export-follows-a-backlog.md")
+@with_control
 def test_a_dead_robots_backlog_brings_back_no_refuted_prior(trigger, tmp_path):
     first, second = drive(1), drive(2)[1:]
     first[0]["value"][1] = 3.0
@@ -35,7 +35,7 @@ def test_a_dead_robots_backlog_brings_back_no_refuted_prior(trigger, tmp_path):
     assert abs(exported.means[:, 1] - 2).max() < 0.1, "the export is stale"
 
 
-@open_bug_with_control("the export is stale", "journal/bugs/bug-export-keeps-a-surveyors-dispute.md")
+@with_control
 def test_a_dead_surveyor_brings_back_no_dispute(trigger, tmp_path):
     moved = drive(2)
     for item in moved:

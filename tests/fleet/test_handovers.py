@@ -55,10 +55,3 @@ def test_an_export_heeds_the_surveys_that_only_a_stopped_robot_has(tmp_path, sto
     assert results.landmarks.means[:, 1] == pytest.approx(2, abs=0.1)
     for path in results.trajectories.values():
         assert path.poses.means[:, 1] == pytest.approx(0, abs=0.2)
-
-
-def test_a_newcomer_gets_no_id_that_has_a_disk(tmp_path):
-    with Fleet(robots=1, out=tmp_path, engine="loopy") as fleet:
-        work(other := tmp_path / "other", record(tmp_path / "day", {1: drive(1)}))
-        (other / "robots/1").rename(tmp_path / "robots/1")
-        assert fleet.add() == 2

@@ -1,4 +1,4 @@
-"""Robots that are renamed, left out or out of range. An open bug names its file in journal/bugs."""
+"""Robots that are renamed, left out or out of range."""
 
 import contextlib
 import shutil
@@ -13,10 +13,10 @@ from driftmap.robot.renaming import rename
 from tests.fleet.days import begin, drive, record, work
 from tests.fleet.support import eventually, write_recording
 from tests.fleet.test_operator_mishaps import next_day, numbered, survey
-from tests.open_bugs import open_bug, open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("the drive counts under both ids", "bug-renamed-drive-is-fed-again")
+@with_control
 def test_a_renamed_drive_is_not_fed_to_its_old_id_again(tmp_path, trigger):
     """In the control a client has posted the log, so the fleet has no copy of it."""
     logs, out = {0: drive(1), 1: drive(2)}, tmp_path / "out"
@@ -34,7 +34,7 @@ def test_a_renamed_drive_is_not_fed_to_its_old_id_again(tmp_path, trigger):
     assert 1 not in included, "the drive counts under both ids"
 
 
-@open_bug_with_control("it resumes", "bug-resume-on-a-wiped-robots-renamed-file")
+@with_control
 def test_a_wiped_robots_renamed_file_is_another_input(tmp_path, trigger):
     day, out = record(tmp_path / "day", {0: drive(1), 1: drive(2)}), tmp_path / "out"
     work(out, day, finished=False, settle_s=None)
@@ -45,7 +45,7 @@ def test_a_wiped_robots_renamed_file_is_another_input(tmp_path, trigger):
         assert not begin(out, day, settle_s=None).resumes, "it resumes"
 
 
-@open_bug_with_control("its log is in no map", "bug-retiring-without-a-disk")
+@with_control
 def test_a_robot_that_retires_without_its_disk_hands_over_its_kept_log(tmp_path, trigger):
     logs, out = {0: drive(1), 1: drive(2)}, tmp_path / "out"
     day = record(tmp_path / "monday", logs, links=[{"t": 0.0, "a": 0, "b": 1, "up": False}])
@@ -60,7 +60,7 @@ def test_a_robot_that_retires_without_its_disk_hands_over_its_kept_log(tmp_path,
     assert size_of(included[1]) == len(logs[1])
 
 
-@open_bug_with_control("the tags are where", "bug-export-ignores-what-a-stopped-robot-knows")
+@with_control
 def test_exported_tags_follow_surveys_that_only_a_stopped_robot_has(tmp_path, trigger):
     """In the control robot 0 does not drive on, so the surveyor has the most measurements."""
     lost, misplaced = [{"t": 0.0, "kind": "start", "pose": 0}, *drive(1)[1:]], numbered(drive(2))
@@ -79,7 +79,6 @@ def test_exported_tags_follow_surveys_that_only_a_stopped_robot_has(tmp_path, tr
     assert abs(results.trajectories[0].poses.means[0, 1]) < 0.1
 
 
-@open_bug("it has a used id", "bug-added-id-has-a-disk")
 def test_an_added_vehicle_gets_no_id_that_has_left_the_input(tmp_path):
     day, out = record(tmp_path / "day", {0: drive(1, 10), 1: drive(2, 10)}), tmp_path / "out"
     with Fleet(day, out=out, speed=10) as fleet:
@@ -89,7 +88,6 @@ def test_an_added_vehicle_gets_no_id_that_has_left_the_input(tmp_path):
         assert fleet.add() != 1, "it has a used id"
 
 
-@open_bug("it has joined", "bug-machines-with-different-inputs")
 def test_a_machine_with_another_copy_of_the_input_is_turned_away(machines, tmp_path):
     """One path stands for each machine's copy, so it is rewritten once the others have read it."""
     day = tmp_path / "recording"

@@ -8,10 +8,10 @@ from driftmap.formats.export import Trajectory, write_exports
 from driftmap.model.beliefs import Estimates
 from tests.formats.bag_writer import EPOCH_S, OPTICAL, SPACE, Drive, write_bag
 from tests.formats.test_bag_forms import read
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("the noise is on other axes", "journal/bugs/bug-bags-leave-noise-on-optical-axes.md")
+@with_control
 def test_an_optical_frames_noise_is_turned_with_it(trigger, tmp_path):
     usual = np.array([1e-2, 1e-4, 1e-4, 1e-6, 1e-6, 1e-3])
 
@@ -27,7 +27,7 @@ def test_an_optical_frames_noise_is_turned_with_it(trigger, tmp_path):
     assert sigma == pytest.approx(0.1 * usual[[0, 1, 5]] ** 0.5, rel=1e-3), "the noise is on other axes"
 
 
-@open_bug_with_control("it is on another clock", "journal/bugs/bug-later-bag-loses-its-clock.md")
+@with_control
 def test_a_later_bags_path_is_exported_on_its_own_clock(trigger, tmp_path):
     late_s = 3600 if trigger else 2
     later = [each.but(stamp_off_s=late_s, log_off_s=late_s) for each in Drive(1).messages()]

@@ -136,7 +136,9 @@ def results_in(path: Path | str, robot: int | None, fleet_key: str, engine: str 
 def _in_agreement(ranked: list[_Belief], reader: "_Reader", may_overrule: bool) -> list[_Belief]:
     """What the first has learnt since a robot stopped may move the map, and so may what that one knows."""
     best = ranked[0]
-    behind = [x.robot for x in ranked if x.from_disk and len(x.trajectory.times_s) and x.is_behind(best)]
+    behind = [x.robot for x in ranked if x.from_disk and x.is_behind(best)]
+    if best.from_disk:  # It may lead only by what it never shared.
+        behind += [x.robot for x in ranked if not x.from_disk and best.is_behind(x)][:1]
     if taught := reader.taught(behind, [best.robot]):
         reader.notes.append(
             f"{_named(sorted(taught))}: behind robot {best.robot}, so placed with its evidence"

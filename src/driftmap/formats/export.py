@@ -211,7 +211,7 @@ class _Export:
         for robot, (times_s, poses, starts) in sorted(self._trajectories.items()):
             driven = ~np.isin(poses.ids, self._renaming.tag_poses.get(robot, []))
             times_s, poses = times_s[driven], poses.where(driven)
-            stated_us = np.rint((self._about.start_s + times_s) * 1e6)
+            stated_us = np.rint((self._about.start_s + self._about.leads_s.get(robot, 0.0) + times_s) * 1e6)
             least_us = max(2 * np.spacing(np.abs(stated_us).max(initial=0.0)), 1.0)  # That a double can show.
             ticks = least_us * np.arange(len(times_s))
             stamps_us = np.maximum.accumulate(stated_us - ticks) + ticks

@@ -137,7 +137,7 @@ def fingerprint_of(source: Source) -> int:
 
 
 def _in_centimetres(values: ArrayLike) -> bytes:
-    return (np.round(values, 2) + 0.0).astype("<f8").tobytes()  # The sum takes the sign from a zero.
+    return (np.asarray(values).round(2) + 0.0).astype("<f8").tobytes()  # The sum unsigns a zero.
 
 
 def has_nearly_fed(source: Source, folder: RunFolder) -> bool:

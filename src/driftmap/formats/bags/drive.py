@@ -55,9 +55,15 @@ class Drive:
         return drive
 
     def _turned(self, fixed: Floats, body: Floats) -> "Drive":
+        order = np.abs(SPACE.rotation(body)).argmax(axis=1)  # Which of its own axes is ahead, left and up.
+        axes = np.append(order, order + 3)
+
         def turned(stretch: Stretch) -> Stretch:
             poses = SPACE.compose(SPACE.compose(fixed, stretch.path.poses), SPACE.inverse(body))
-            return stretch._replace(path=stretch.path._replace(poses=poses))
+            path = stretch.path._replace(poses=poses)
+            return stretch._replace(
+                path=path, drifts=stretch.drifts[:, axes], is_stated=stretch.is_stated[:, axes]
+            )
 
         sightings = [seen._replace(points=SPACE.from_local(fixed, seen.points)) for seen in self.sightings]
         return replace(self, stretches=list(map(turned, self.stretches)), sightings=sightings)

@@ -39,11 +39,12 @@ class Bags:
             with _about(path, notes) as note:
                 self._drives.append(drive.with_z_up() if self._dim == 2 else drive)
                 self._sigmas_m.append(drive.sigmas_m(self._settings, note))
-                self._note_drift(drive, note)
+                self._note_drift(self._drives[-1], note)
         self._zeros_s = together.zeros_s(drives)
         if len(set(self._zeros_s)) > 1:
             notes.add(self.name, "a bag whose times overlap no earlier one's starts with the shift")
         self.start_s = float(self._zeros_s[0])
+        self.leads_s = {n: float(s - self.start_s) for n, s in enumerate(self._zeros_s) if s != self.start_s}
         self.duration_s = float(max(drives[n].span_s[1] - self._zeros_s[n] for n in self.robots))
         self.notes = notes.lines()
 

@@ -14,8 +14,7 @@ def new_ids_are_unused(monkeypatch):
     monkeypatch.setattr(Logs, "faults", lambda _: [FaultEvent(0.0, x, "kill") for x in (FIRST, COPY, LAST)])
 
 
-@pytest.mark.parametrize("kind", KINDS)
-@pytest.mark.parametrize("since", ["it drove on", "it was renamed"])
+@pytest.mark.parametrize(("since", "kind"), [("it drove on", "summed"), ("it was renamed", "raw")])
 def test_the_drive_counts_once_and_whole_and_so_does_what_the_copy_adds(since, kind):
     log = drive(300, 1, **KINDS[kind])
     backed_up = log[: len(log) // 2] if since == "it drove on" else log

@@ -6,7 +6,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.source import FaultEvent
 from tests.engines.clustered.fleet.table import Logs, Table
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, drive, new_id_is_unused  # noqa: F401
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 
 PEER, SPARE_ID = 1, 8
 
@@ -24,7 +24,7 @@ def start_as(table, new_id, first):
     table.run_for(30.0)
 
 
-@open_bug_with_control("the peer has lost", "bug-renamed-backup-erases-the-first-drive")
+@with_control
 def test_renaming_a_backup_costs_the_first_drive_nothing(trigger):
     swap = Swap(backup="stopped")
     start_as(swap.table, NEW_ID, 0 if trigger else swap.kept)
@@ -33,7 +33,7 @@ def test_renaming_a_backup_costs_the_first_drive_nothing(trigger):
     assert held == len(swap.first), f"the peer has lost {len(swap.first) - held} measurements"
 
 
-@open_bug_with_control("the drive counts twice", "bug-backup-renamed-again")
+@with_control
 def test_a_backup_from_before_a_rename_counts_once_under_a_third_id(trigger, monkeypatch):
     """In the control the backup hears of the first rename before its own."""
     monkeypatch.setattr(Logs, "faults", lambda _: [FaultEvent(0.0, x, "kill") for x in (NEW_ID, SPARE_ID)])
