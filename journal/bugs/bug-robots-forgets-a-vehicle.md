@@ -8,7 +8,7 @@
 
 **Fix.** Each step that solves notes the last report of each robot that it could place.
 
-**Undone, and so open.** For newcomers, an owner whose new report named tags that no sum had yet flooded its earlier one beside it (7886c22e). With that one more record, three frozen schedules broke promises that they had kept.
-They seem to be [older bugs that its timing brings out](bug-three-that-timing-hides.md), and they are worse than a missing row, so the record waits until they are mended.
+**For newcomers,** a holder floods that report once the vehicle is out of reach, if it lacks the path of the newer one (`issuing/hearsay.py`). Holders take turns, as they do for relics.
+We first had each owner flood its earlier report beside any that named new tags (7886c22e). That was 8% more bytes in the main job, and its timing brought out [three older bugs](bug-three-that-timing-hides.md), so it was undone.
 
 **Test.** The last two tests in `tests/engines/clustered/fleet/test_where_the_others_are.py`.

@@ -182,3 +182,22 @@ def test_an_unsound_sum_costs_no_dead_robots_terms(dead, monkeypatch):
     monkeypatch.setattr(map_graph, "corrected", refuses_to_subtract)
     assert meet(table, had, dead) == []
     assert any(record.topic in VOID_TOPICS for record in table.records)
+
+
+def test_a_keeper_asks_for_a_step_if_it_has_a_receipt_to_flood_though_nothing_is_left_out(monkeypatch):
+    """Otherwise it settles, and any datagram that wakes it changes every belief."""
+
+    def without_joints(*given):
+        for copy in between(*given):
+            yield replace(
+                copy, bodies=[x for x in copy.bodies if Addressed.from_bytes(x).share.account.size > 2]
+            )
+
+    (table, had), between = twice_summed(first_life_s=30.0), keeping.KeptTerms.between
+    with monkeypatch.context() as patch:
+        patch.setattr(keeping.KeptTerms, "between", without_joints)
+        assert meet(table, had, dead=[OWNER]) == []
+    keeper = table.engine(2)._mapper._receipts
+    asks = keeper.look()
+    flooded = [keeper.step(table.now_s + after_s, True, lambda owner: False) for after_s in (0, 10)]
+    assert any(flooded) and asks

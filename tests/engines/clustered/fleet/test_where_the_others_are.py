@@ -17,7 +17,6 @@ from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_calibration import seen_late
 from tests.engines.clustered.fleet.test_planners_covers import PRIOR, closure, spun
 from tests.engines.clustered.fleet.test_whereabouts import others, surveys_at
-from tests.open_bugs import open_bug
 
 
 def late_camera(log):
@@ -70,7 +69,6 @@ def explorer_behind_a_mapper():
     return table
 
 
-@open_bug("the vehicle is not listed", "journal/bugs/bug-robots-forgets-a-vehicle.md")
 def test_a_newcomer_lists_a_vehicle_whose_last_report_came_without_its_path():
     table = explorer_behind_a_mapper()
     table.loses = lambda letter: letter.channel == terms.CHANNEL

@@ -15,7 +15,7 @@ from driftmap.engines.clustered.answers.lead_ins import in_stretches
 from driftmap.engines.clustered.path.locating import SHARE
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.wire import whereabouts as wire
-from driftmap.engines.clustered.wire.lineage import name_of
+from driftmap.engines.clustered.wire.lineage import REDIRECT_SPANS, Testimony, name_of
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
 from driftmap.gaussian.factor import MINE, PoseKey, frame_name
@@ -74,6 +74,7 @@ class Heard:
         self._bodies: dict[tuple[int, int], dict[bytes, float]] = defaultdict(dict)
         self._uncovered: dict[tuple[int, int], tuple[bytes, int]] = {}  # The newest, and its last mark's seq.
         self._undated: list[tuple[dict[bytes, float], bytes]] = []
+        self._passed_on: set[bytes] = set()  # Earlier states: see `issuing/hearsay.py`.
         for source in covered:
             self._add(*source)
 
@@ -81,6 +82,25 @@ class Heard:
         for record in change.added:
             if record.first != LIFE_SPAN:
                 self._add(record.owner, life_of(record.first), record.body)
+
+    def apply_testimonies(self, change: Change) -> None:
+        records = (record for record in change.added if record.first < REDIRECT_SPANS)
+        for said in (Testimony.from_bytes(record.body) for record in records):
+            if said.state and _word(said.robot, said.life, said.state, inf):
+                self._passed_on.add(said.state)
+                bodies = self._bodies[said.robot, said.life]
+                newer = bodies.copy()
+                bodies.clear()
+                bodies |= newer if said.state in newer else {said.state: inf} | newer
+                self._undated.append((bodies, said.state))
+
+    def replaced(self, reach: Container[int], holds: Callable[[int, int], bool]) -> Iterator[Word]:
+        """The placed words of absent robots, if a state without its path has replaced them."""
+        for (robot, life), (body, seq) in self._uncovered.items():
+            if robot in reach or not (placed := self._placed.get(robot)) or placed.life != life:
+                continue
+            if placed.body != body and placed.body not in self._passed_on and not holds(robot, seq):
+                yield placed
 
     def _add(self, robot: int, life: int, body: bytes) -> None:
         bodies = self._bodies[robot, life]

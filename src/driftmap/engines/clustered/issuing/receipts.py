@@ -89,7 +89,7 @@ class Receipts:
         self.wake_s = inf
 
     def look(self, flaws: Flaws | None = None) -> bool:
-        """Whether anything is left out. Call it after a solve: only overlaps of sums are noticed sooner."""
+        """Whether it may have any to flood. Call it after a solve: only overlaps of sums show sooner."""
         if flaws:
             self._misplaced = dict(self._second_places.misplaced(flaws.places))
             self._unpinned = flaws.unpinned
@@ -97,7 +97,7 @@ class Receipts:
         self._overlaps = Overlaps(self._holdings, self._raw, self._relics, self._unpinned, self._unsound)
         self._weighed = None
         self._misplaced = {x: n for x, n in self._misplaced.items() if not self._holdings.has_receipt(x)}
-        return self._overlaps.costs or bool(self._misplaced)
+        return self._overlaps.costs or bool(self._misplaced or self._overlaps.dropped.sizes)
 
     def step(self, now_s: float, in_sync: bool, can_reissue: Callable[[int], bool]) -> list[bytes]:
         """`can_reissue` says whether an owner is in reach, with all that it has shared in its log."""
