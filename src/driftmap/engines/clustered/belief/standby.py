@@ -55,6 +55,10 @@ class Standby:
         self.owners: set[int] = set()  # Those of whom the newest belief has less. If any, it is in use.
         self._due_s = self._rested_s = inf
 
+    @property
+    def has_given_way(self) -> bool:
+        return self._solve is None
+
     def note(self, flaws: Flaws, logged: int) -> None:
         """Of each new belief."""
         dropped, self._outlook = flaws.dropped.items(), None
