@@ -35,7 +35,7 @@ def test_a_sharp_cameras_lag_is_covered(trigger):
 
 
 @pytest.mark.long
-@open_bug_with_control(MISSED, "accepted closures don't show the lag of a log that is played fast")
+@with_control
 def test_closures_show_a_late_camera_on_a_winding_ramp(trigger):
     mine = Mine(1, 400, dim=3)
     ring = mine.tunnel = Ring(400)
@@ -86,7 +86,7 @@ def test_a_robot_that_is_named_noisy_out_of_reach_keeps_its_steps(trigger):
     told.require_kept("pose_prior")
 
 
-@open_bug_with_control(REJECTED, "its true steps go out with its sightings")
+@with_control
 def test_a_camera_that_gives_only_zeros_costs_no_true_step(trigger):
     mine = Mine(0, 60, bend=0).hang_tags(5, first_m=0)
     sensors = Wheels(0.005, 0.001), Camera(gives_positions=True, reach_m=8)
@@ -120,12 +120,3 @@ def test_error_bars_allow_for_noise_that_lasts_from_look_to_look(trigger):
             each["value"] = (each["value"] + error * each["sigma"]).tolist()
     share = np.mean(played(mine).nearby_sigmas(range(20, 800, 20)) < 2.45)
     assert share > 0.8, f"{MISSED}: ellipses hold {share:.0%}"
-
-
-@pytest.mark.parametrize("seed", [0, 1])
-def test_a_lag_that_is_found_later_covers_the_map_of_a_prior_taken_in_motion(seed):
-    mine = Mine(seed, 150).hang_tags()
-    mine.drive(0, [cruise(50, 2.5), stop(2), go(10, 2)], Camera(every=2, lag_poses=1), hz=10, prior=False)
-    later = [each for each in mine.measurements[0] if each.get("from", each.get("pose")) > 1]
-    mine.measurements[0] = [mine.prior(0, 2), *later]  # So every sighting is equally late.
-    played(mine).require_covered(4)

@@ -9,7 +9,7 @@ import msgspec
 from driftmap.model.measurements import Measurement, Odometry
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_calibration import converged
-from tests.open_bugs import open_bug, open_bug_with_control, with_control
+from tests.open_bugs import open_bug, with_control
 from tests.verdicts.told import MISSED, REJECTED, worst_sigmas
 
 
@@ -28,7 +28,7 @@ def test_a_false_prior_against_a_glimpsed_survey_is_covered():
     assert worst_sigmas(settled(case["logs"]).snapshot(0).landmarks, tags) < 5, MISSED
 
 
-@open_bug_with_control(MISSED, "twelve true closures that agree lose to it, with no conflict")
+@with_control
 def test_closures_show_that_odometry_states_far_too_little_noise(trigger):
     case = frozen("overconfident_odometry")
     for each in case["logs"][0]:

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import (
     Camera,
     Inclinometer,
@@ -13,8 +13,6 @@ from tests.verdicts.mines import (
     go,
 )
 from tests.verdicts.told import (
-    DISPUTED,
-    REJECTED,
     played,
 )
 
@@ -38,7 +36,7 @@ def test_a_gyros_bias_costs_no_true_tilts(trigger):
     played(mine).require_kept("tilt", but=len(mine.of_kind("tilt")) // 10)
 
 
-@open_bug_with_control(DISPUTED, "the first tilts go into a piece, where only tags can be blamed")
+@with_control
 def test_an_askew_inclinometer_disputes_no_tag(trigger):
     mine = Mine(0, 30, dim=3).hang_tags()
     for robot, askew_rad in enumerate([(0, 0), (0.01, -0.03) if trigger else (0, 0)]):
@@ -50,7 +48,7 @@ def test_an_askew_inclinometer_disputes_no_tag(trigger):
 
 
 @pytest.mark.long
-@open_bug_with_control(REJECTED, "the tilts of a robot with no prior outvote the surveys")
+@with_control
 def test_an_inclinometer_that_is_upside_down_costs_no_survey(trigger):
     mine = Mine(0, 60, dim=3, bend=0, grade=0).hang_tags(4, first_m=0)
     camera = Camera(0.03, gives_positions=True, reach_m=7)

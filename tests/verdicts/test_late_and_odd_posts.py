@@ -3,9 +3,9 @@
 import numpy as np
 
 from tests.engines.clustered.fleet.table import Table
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise, go, stop
-from tests.verdicts.told import DISPUTED, MISSED, TOO_WIDE, Told, played
+from tests.verdicts.told import DISPUTED, TOO_WIDE, Told, played
 
 OFF_THE_BATCH = "a pose is off the batch"
 
@@ -46,7 +46,7 @@ def test_a_tag_size_that_is_found_disputes_no_sound_tags(trigger):
     played(mine, robot=1).require_undisputed()
 
 
-@open_bug_with_control(MISSED, "a lag that is found later widens the poses, and not the tags")
+@with_control
 def test_tags_cover_a_late_camera_whose_prior_was_taken_in_motion(trigger):
     mine = Mine(1, 100).hang_tags(5)
     legs = [cruise(16, 2.5), surging(30)] if trigger else [stop(1), *[go(30, 2.5)] * 3]

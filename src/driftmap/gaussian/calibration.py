@@ -50,6 +50,7 @@ class Calibration(NamedTuple):
     # be noise, and counts only as far as other robots have errors.
     share: float = 0.0
     since: int = 0  # The id of the first pose that it speaks for. Sensors may have changed at a break.
+    jitter: int = 0  # With no tags to tell: the variance of the steps if their jitter is noise, or else nil.
 
     @property
     def is_sure(self) -> bool:

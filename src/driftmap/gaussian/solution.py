@@ -69,6 +69,7 @@ class Solution:
     sigma: Covariance
     converged: bool
     lost: Ints  # Slots that have no pivot.
+    is_jitter_noise: bool = False  # See `Calibration.jitter`. It is, if true claims fail otherwise.
     calibrated: Floats | None = (
         None  # The values without the errors that owners state, if those were solved for.
     )

@@ -85,6 +85,7 @@ class Correction(NamedTuple):
     pulls: Floats  # The same: the η that they state in place of offsets.
     stretches: Floats  # By claim. A factor's is among its offsets too.
     bias: Floats  # By row of the tables.
+    is_jitter_noise: bool = False
 
 
 class _Stated(NamedTuple):
@@ -124,7 +125,7 @@ class Miscalibration:
         self._excess = np.append(
             np.zeros(problem.first_row), row_excess.clip(0) / np.where(held > 0, held, np.inf)
         )
-        self._noisy = _noisy(problem)
+        self._noisy = unstated_noise(problem, solution.is_jitter_noise)
         first, (starts, columns, entries) = problem.first_row, problem.factor_information
         of_factors = csr_array((entries * self._used[columns], columns, starts), shape=(first, first))
         bias = np.append(of_factors @ stated.known + stated.bias, row_bias) * self._used
@@ -249,7 +250,13 @@ class Miscalibration:
             stretches[self._authors == robot] += means[n]
         offsets = self._stated.known + self._offsets @ means
         _, pulls, bias = lean or self._lean or (0, 0, 0)
-        return Correction(offsets, self._stated.bias + pulls, stretches * STRETCH, self._row_bias + bias)
+        return Correction(
+            offsets,
+            self._stated.bias + pulls,
+            stretches * STRETCH,
+            self._row_bias + bias,
+            self._solution.is_jitter_noise,
+        )
 
     @cached_property
     def samples(self) -> Floats:
@@ -416,12 +423,12 @@ def common_correction(problem: Problem) -> Correction | None:
     return Correction(stated.known, stated.bias, np.zeros(len(problem.claims)), owned.flaws[:, 0])
 
 
-def _noisy(problem: Problem) -> dict[int, float]:
+def unstated_noise(problem: Problem, is_jitter_noise: bool) -> dict[int, float]:
     """By claim, its steps' variance beyond the stated. Path with no estimate takes its owner's next."""
     found, later = dict[int, float](), dict[int, float]()
     for n, claim in reversed([*enumerate(problem.claims)]):
         if (own := claim.calibration) and claim.factor:
-            robot, variance = claim.factor.anchor[0], own.variance
+            robot, variance = claim.factor.anchor[0], max(own.variance, own.jitter * is_jitter_noise)
             if len(own.errors):
                 is_blind = own.yaw_sigma == variance == 1
                 variance = later[robot] = later.get(robot, 1.0) if is_blind else variance

@@ -45,14 +45,14 @@ def is_on_axis(chain: Chain) -> Bools:
 
 
 def is_no_echo(chain: Chain) -> Bools:
-    """The ranges of about zero that noise can't explain, such as a sensor gives when it has none."""
+    """What a sensor gives for no reading: a position of zero, or a range too near it for noise."""
     seen = chain.sightings
     ranges = seen.values[:, 0]
-    out: Bools = seen.polar & (ranges < _NO_RANGE_M)
-    if not out.any():
+    out: Bools = np.where(seen.polar, ranges < _NO_RANGE_M, ~seen.values.any(axis=1))
+    if not (out & seen.polar).any():
         return out
     places = motion.reckon(chain.steps.values)[chain.seen_from, : chain.group.dim]
-    for track in np.unique(chain.tracks[out]).tolist():
+    for track in np.unique(chain.tracks[out & seen.polar]).tolist():
         own = np.flatnonzero(seen.polar & (chain.tracks == track))
         if (
             typical := np.median(ranges[own])

@@ -28,7 +28,7 @@ from driftmap.engines.clustered.path.calibration_pool import (
     pooled,
 )
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
-from driftmap.engines.clustered.path.jitter import VARIANCES, gains_by_priors, jitter_of
+from driftmap.engines.clustered.path.jitter import VARIANCES, as_noise, gains_by_priors, jitter_of
 from driftmap.engines.clustered.path.screening import screening
 from driftmap.engines.clustered.path.store import BLOCK_STEPS, Store
 from driftmap.engines.clustered.path.tilts import up_by_prior
@@ -57,6 +57,15 @@ def calibration_at(
     store: Store, issued: Issued, number: int, screened: int | None = None, false: Ints = NONE
 ) -> Calibration:
     return pool_at(store, issued, number, screened, false).calibration
+
+
+def for_raw_path(store: Store, issued: Issued, last: int) -> Calibration:
+    """That ends at that pose. Without tags, only a belief can tell jitter from a rough floor."""
+    pool, first = pool_at(store, issued, last, last), max(last - BLOCK_STEPS, store.run_of(last)[0])
+    if pool.shown or last - first < _FEWEST_STEPS:
+        return pool.calibration
+    variance, _ = as_noise(jitter_of(store.chain(first, last)), last - first, np.zeros_like(VARIANCES))
+    return pool.calibration._replace(jitter=int(min(variance, VARIANCES[-1])) if variance > 1 else 0)
 
 
 def pool_at(

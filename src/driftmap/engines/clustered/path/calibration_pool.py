@@ -35,7 +35,7 @@ _ASKEW_ODDS = 0.005  # Of an inclinometer, whatever the other sensors do.
 PRICE = gate(1, 1e-3)  # In χ²: of any variance but the stated, and of whatever the fits rule out.
 _LIKELY_RAD_S, _LIKELY_LAG_S = 0.0035, 0.045  # The sigmas of a gyro and a camera that are not calibrated.
 _SHORTEST_STEP_S, _LONGEST_STEP_S = 0.005, 2.0  # Beyond those, a log is played fast or has paused.
-_TAIL = 0.05  # An error with that chance is covered just so far that a 95% interval reaches it.
+_TAIL = 0.05  # An error with that chance is covered about so far that a 95% interval reaches it.
 
 Gap = tuple[tuple[int, int], float, float]  # Two tags, how far apart the camera has them, and its variance.
 
@@ -200,13 +200,16 @@ def _moments_of(group: Group, shown: list[Shown]) -> Floats:
 
 
 def _share(odds: Floats, prior: Floats) -> float:
-    """Its square grows as the evidence raises the chance of any error. The first case has none."""
+    """Its square grows with the chance of any error. The first case has none.
+
+    A sound sensor's noise often doubles that chance, so only what is beyond that counts.
+    """
     chance, before = (1 - float(np.exp(each[0] - np.logaddexp.reduce(each))) for each in (odds, prior))
     if chance > 0.5:
         return 1.0
-    if not chance > before:
+    if not (excess := chance - 2 * before) > 0:
         return 0.0
-    share = ((chance - before) / (_TAIL - before) / gate(1, _TAIL)) ** 0.5
+    share = (2 * excess / _TAIL / gate(1, _TAIL)) ** 0.5
     return min(int(share * SHARE_STEPS), SHARE_STEPS - 1) / SHARE_STEPS
 
 

@@ -15,7 +15,7 @@ from driftmap.engines.clustered.chain.false_tilts import FEWEST, Readings
 from driftmap.engines.clustered.chain.fit import Settled
 from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.candidate import Screened, is_lost
-from driftmap.engines.clustered.path.issued import NONE, Issued, among, united
+from driftmap.engines.clustered.path.issued import NONE, Issued, RawPiece, among, united
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.view import PathView
 from driftmap.gaussian import regular
@@ -67,13 +67,33 @@ def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> S
     room = _FIRST_DOUBTFUL - len(issued.doubtful)
     if verdict is False and room <= 0:
         asked = np.append(asked, own.seqs[agree])[-1:]
-    asked = asked[:: max(-(-len(asked) // max(room, _MOST_DOUBTFUL)), 1)]
+    asked = _thinned(asked, max(room, _MOST_DOUBTFUL))
     return replace(
         screened,
         settled=_with(store, issued, view, bare, own[:0]),
         rejected=united(screened.rejected, np.setdiff1d(own.seqs, asked)),
         doubtful=united(screened.doubtful, asked),
     )
+
+
+def put_in_doubt(store: Store, issued: Issued, pieces: list[RawPiece]) -> list[RawPiece]:
+    """The tilts that have passed in those pieces. Returns the pieces that had any."""
+    lots = (_passed_in(store, issued, piece) for piece in pieces)
+    found = [(piece, seqs) for piece, seqs in zip(pieces, lots, strict=True) if len(seqs)]
+    seqs = np.unique(np.concatenate([NONE, *(seqs for _, seqs in found)]))
+    asked = _thinned(seqs, _FIRST_DOUBTFUL)
+    issued.rejected = united(issued.rejected, np.setdiff1d(seqs, asked))
+    issued.doubtful = united(issued.doubtful, asked)
+    return [piece for piece, _ in found]
+
+
+def _passed_in(store: Store, issued: Issued, piece: RawPiece) -> Ints:
+    seqs = store.tilts(piece.draft.first, piece.draft.last).seqs
+    return seqs[within(piece.ranges, seqs) & _is_plain(issued, seqs)]
+
+
+def _thinned(seqs: Ints, most: int) -> Ints:
+    return seqs[:: max(-(-len(seqs) // most), 1)]
 
 
 def _tilts_of(store: Store, first: int, last: int) -> Tilts:

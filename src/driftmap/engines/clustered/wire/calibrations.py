@@ -18,7 +18,7 @@ _HINDSIGHT_COLUMNS = 4
 def write(
     calibration: Calibration, slopes: Floats | None = None, of_steps: Floats | None = None
 ) -> list[Ints]:
-    errors, yaw_sigma, variance, share, since = calibration
+    errors, yaw_sigma, variance, share, since, jitter = calibration
     likely = likely_errors(group := _GROUPS[len(errors)])
     has_tilts = slopes is not None and bool(slopes[:, TILT[group.dim]].any())
     flags = calibration.is_sure + 2 * has_tilts
@@ -29,7 +29,7 @@ def write(
         moves, flags = np.hstack([moves, shakes]), flags + 4 * (1 + shakes.shape[1])
     head = np.append(errors / likely * _ERROR_STEPS, [-2 * np.log2(yaw_sigma), variance - 1, flags])
     head, steps = (np.rint(column).astype(np.int64) for column in (head, moves * _SLOPE_STEPS))
-    seldom = round(share * SHARE_STEPS) % SHARE_STEPS, since
+    seldom = round(share * SHARE_STEPS) % SHARE_STEPS, since, jitter
     return [np.append(head, seldom) if any(seldom) else head, steps]
 
 
@@ -37,9 +37,9 @@ def read(group: Group, head: Ints, steps: Ints) -> tuple[Calibration, Floats | N
     """With the slopes, and a factor's `shakes`."""
     likely = likely_errors(group)
     known, excess, flags, *seldom = head[len(likely) :].tolist()
-    shares, since = seldom or (0, 0)
+    shares, since, jitter = seldom or (0, 0, 0)
     errors, share = head[: len(likely)] * likely / _ERROR_STEPS, (flags & 1) + shares / SHARE_STEPS
-    calibration = Calibration(errors, 2 ** (-known / 2), excess + 1.0, share, since)
+    calibration = Calibration(errors, 2 ** (-known / 2), excess + 1.0, share, since, jitter)
     if not len(steps):
         return calibration, None, None
     stated, count = _stated(group, bool(flags & 2)), flags // 4 - 1
