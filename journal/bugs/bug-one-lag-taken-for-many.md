@@ -1,11 +1,11 @@
-# `/v1/joint` takes one camera's lag for many independent errors
+# `/v1/joint` took one camera's lag for many independent errors
 
 **Found by** a tester, a model.
 
-**How it showed.** A robot drives at 3 m/s with a camera that is one pose late, which closures have shown. Each of 100 poses in a joint answer is within 1.1 sigma. But by the joint covariance their mean is 9.7 sigma off, and `/v1/relative` gives one step a sigma of 205 mm, where 2 mm is right.
+**How it showed.** A robot drove at 3 m/s with a camera one pose late. Each of 100 poses in a joint answer was within 1.1 sigma, but their mean was 9.7 sigma off. `/v1/relative` gave one step a sigma of 205 mm, where 2 mm is right.
 
-**Cause.** `Answers._plain` in `engines/clustered/answers/answers.py` adds `Poses.doubts` as diagonal blocks, with no correlation between poses.
+**Cause.** The lag was added as diagonal blocks. The shifts by the calibration and the tag size were likewise independent between windows.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Each of the three is one column across all the poses of an answer.
 
-**Test.** `tests/engines/clustered/fleet/test_planners_covers.py::test_a_joint_answer_takes_a_cameras_lag_for_one_error`, which is expected to fail.
+**Test.** `test_a_joint_answer_takes_a_cameras_lag_for_one_error`.

@@ -1,11 +1,11 @@
-# A tag size that is 2.5% wrong disputes most of a sound tunnel
+# A tag size that was 2.5% wrong disputed most of a sound tunnel
 
 **Found by** a tester, a model, on real processes.
 
-**How it showed.** Two robots with priors drove one tunnel from its two ends, and one saw every tag 2.5% too far. The status gave that size rightly in `tag_sizes`.
-But 16 and 18 of 23 tags were disputed in two runs, and most of the anonymous rows were the sound robot's. With a size that was 6% wrong, no tag was disputed.
-In virtual time two of four seeds showed it, and in one of them the audit found the means 14 cm from the batch solution.
+**How it showed.** Two robots drove one tunnel from its two ends. `tag_sizes` was right, but 16 to 19 of 23 tags were disputed.
 
-**Cause.** It is not traced. The test for a tag in two places seems to make no allowance for the size that has been found.
+**Cause.** Tags were left in two places on purpose if two sums differed in scale by over 1.8%, lest the strain move means by 1 cm. That figure was measured in 3D. In 2D it takes about twice as much.
 
-**Open.** `test_a_tag_size_that_is_found_disputes_no_sound_tags` in `tests/verdicts/test_late_and_odd_posts.py` is an expected failure.
+**Fix.** In 2D the limit is 3.6%. On the test's seed, means go from 13.6 mm off the batch to 0.8 mm. Three more seeds, from −3.3 to 3.4%, are within 2 mm either way, and one keeps one dispute. This moves a limit, and the cause stays: sums have no higher orders. In 3D such tags are still disputed.
+
+**Test.** `test_a_tag_size_that_is_found_disputes_no_sound_tags`.

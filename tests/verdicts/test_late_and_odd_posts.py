@@ -5,7 +5,7 @@ import numpy as np
 from tests.engines.clustered.fleet.table import Table
 from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise, go, stop
-from tests.verdicts.told import DISPUTED, TOO_WIDE, Told, played
+from tests.verdicts.told import TOO_WIDE, Told, played
 
 OFF_THE_BATCH = "a pose is off the batch"
 
@@ -38,7 +38,7 @@ def test_an_old_disk_gives_no_pose_whose_late_sightings_it_has_lost(trigger):
     assert found.near, f"{OFF_THE_BATCH} by {found.worst_m:.3f} m and {found.worst_rad:.4f} rad"
 
 
-@open_bug_with_control(DISPUTED, "a tag size that has been found is still taken for moved tags")
+@with_control
 def test_a_tag_size_that_is_found_disputes_no_sound_tags(trigger):
     mine = Mine(3, 100).hang_tags(5)
     mine.drive(0, [surging(60)], Camera(chance=0.5, scale=1.025 if trigger else 1), hz=10)

@@ -41,7 +41,8 @@ def _faults(belief: Belief, tags: Set[int]) -> int:
 
 def _without_up(factor: Factor) -> Factor:
     """Its marginal, to first order. Up has its last three columns."""
-    rows = np.linalg.qr(np.column_stack([np.roll(factor.root, 3, axis=1), factor.target]), mode="r")[3:, 3:]
+    up_first = np.column_stack([np.roll(factor.root, 3, axis=1), factor.target])
+    rows = np.asarray(np.linalg.qr(up_first, mode="r"))[3:, 3:]
     where = factor.anchor, factor.poses, factor.pose_values, factor.landmarks, factor.landmark_values
     offsets = None if factor.offsets is None else factor.offsets[:-3]
     return Factor(*where, rows[:, :-1].copy(), rows[:, -1].copy(), offsets=offsets)

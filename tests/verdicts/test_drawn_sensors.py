@@ -1,0 +1,61 @@
+"""Sensors' lasting errors, in drives whose rates, cameras and errors are drawn from a seed."""
+
+from io import BytesIO
+
+import numpy as np
+import pytest
+
+from driftmap.engines.clustered.path.calibrating import pool_at
+from driftmap.engines.clustered.path.issued import Issued
+from driftmap.engines.clustered.path.store import Store
+from driftmap.gaussian.calibration import LAG
+from tests.open_bugs import open_bug
+from tests.verdicts.drawn.rigs import pick
+from tests.verdicts.drawn.trial import Trial
+from tests.verdicts.mines import Camera, Mine, Wheels, go, there_and_back
+from tests.verdicts.told import EXCLUDED, MISSED, played
+
+
+def pool_of(mine):
+    log = mine.logs()[0]
+    store = Store(mine.group, lambda first, last: log[first : last + 1], BytesIO, [])
+    store.add(log)
+    return pool_at(store, Issued(), store.newest)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_the_bounds_hold_at_any_rate_and_on_any_day(seed):
+    mine, rng = Mine(seed, 20).hang_tags(), np.random.default_rng(seed)
+    hz, caution, sharpness = pick(rng, 2, 5, 20, 100), pick(rng, 1, 3), pick(rng, 1, 10)
+    camera = Camera(0.05 / sharpness, 0.01 / sharpness, every=max(hz // 5, 1))
+    sigmas = np.multiply([0.002, 0.0005], caution * (20 / hz) ** 0.5)
+    for day in range(2):
+        scale, bias_deg_s = rng.normal(0, [0.01, 0.2]) * pick(rng, 0, 1)
+        wheels = Wheels(*sigmas, roughness=1 / caution, scale=1 + scale, bias_deg_s=bias_deg_s)
+        mine.drive(0, there_and_back(20, 2), wheels, camera, hz=hz, start_s=100 * day)
+    pool = pool_of(mine)
+    said = pool.report(pool.calibration.covered_errors[LAG])
+    truth = {"wheel_scale": scale, "gyro_yaw_rad": np.radians(bias_deg_s) / hz, "camera_lag_poses": 0}
+    for name, true in truth.items():
+        assert abs(said[name].covered - true) <= said[name].within, f"{EXCLUDED}: {name}"
+
+
+@pytest.mark.parametrize(
+    "seed", [2209, 2329, *(pytest.param(x, marks=pytest.mark.long) for x in (2131, 2191, 2369))]
+)
+def test_an_error_is_found_though_it_puts_its_own_evidence_in_doubt(seed):
+    assert not Trial(seed).run().failures
+
+
+@pytest.mark.long
+@open_bug(MISSED, "ranges alone give no fit, so no lag is found")
+def test_a_late_sensor_of_ranges_alone_is_covered():
+    failures = Trial(1031).run().failures
+    assert not failures, failures[0]
+
+
+@open_bug(MISSED, "a robot with no raw path covers its sums only once it is sure")
+def test_sums_cover_a_bias_that_is_likely_but_not_sure():
+    mine = Mine(5, 150, bend=0).hang_tags(8)
+    mine.drive(0, [go(150, 3)], Wheels(bias_deg_s=0.1), hz=5)
+    played(mine).require_covered()
