@@ -9,7 +9,6 @@ from tests.outliers import worlds
 from tests.outliers.stories import belief_of
 
 
-@open_bug("a mean is over 1 cm off", "a tag is 13 mm from the batch solution")
 def test_three_tags_that_have_moved_as_a_scale_would_leave_the_means_at_the_batchs():
     table = with_tags_moved({tag: 0.08 * tag for tag in (7, 8, 9)})
     findings = table.findings()

@@ -20,6 +20,7 @@ from driftmap.engines.clustered.sums.shape import SAME_PLACE_M, Shape
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.table import Row, Table
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.belief import Belief
@@ -66,9 +67,15 @@ def places_in(choice: Choice, belief: Belief) -> list[Places]:
         if not (frame := belief.frame_of(here)):
             continue
         ids = np.unique(np.concatenate([_landmarks_of(x.table) for x in own.values() if x.table]))
-        ids = ids[belief.holds_in(ids, frame) | (ids == tag)]
+        # Its neighbours may be in two places too, and are taken where those sums have them.
+        theirs = {x: name for host in own.values() for x, name in private.get(host.name, {}).items()}
+        meant = ints(theirs.get(x, x) for x in ids.tolist())
+        is_held = belief.holds_in(meant, frame) | (ids == tag)
+        ids, meant = ids[is_held], meant[is_held]
         for other in (x for x in sorted(names[tag] - {here}) if belief.frame_of(x) == frame):
-            points = np.stack([belief.landmarks(np.where(ids == tag, x, ids), frame) for x in (here, other)])
+            points = np.stack(
+                [belief.landmarks(np.where(ids == tag, x, meant), frame) for x in (here, other)]
+            )
             found.append(Places(tag, other, own, ids, points))
     return found
 
