@@ -46,7 +46,8 @@ def outage(chain: Chain, open_steps: Bools, fit_of: Callable[[Chain], tuple[floa
     start, stop = max(int(opened[0]) - _CONTEXT, 0), min(int(opened[-1]) + _CONTEXT, len(chain.steps))
     line, changes = _Line(chain.part(start, stop), open_steps[start:stop]), _changes(chain)
     least, dof = gate(chain.group.dof, _SUDDEN), chain.group.dof
-    credits, (gains, offsets) = least * (changes > least), line.gains(0, 0)
+    usual = max(float(np.median(changes)) / gate(dof, 0.5), 1.0)  # In a bend, every step is unlike the last.
+    credits, (gains, offsets) = least * (changes > least * usual), line.gains(0, 0)
     own = credits[start : stop + 1]
     a, b = map(int, np.unravel_index((gains + own[:, None] + own).argmax(), gains.shape))
     if not (gains[a, b] > 0 and line.is_large(offsets)[a, b]):
