@@ -7,7 +7,7 @@ import pytest
 
 from driftmap.geometry import GROUPS
 from driftmap.robot.queries import JointQuery
-from tests.open_bugs import open_bug, open_bug_with_control, with_control
+from tests.open_bugs import open_bug, with_control
 from tests.outliers import worlds
 from tests.outliers.stories import belief_of
 from tests.verdicts.mines import (
@@ -149,7 +149,7 @@ def require_last_pose_protected(mine, robot):
     assert level_m is None or error_m < level_m + 5 * sigma_m, f"it is unprotected: {error_m}, {level_m}"
 
 
-@open_bug_with_control("it is unprotected", "the true closures are rejected, and no step is in doubt")
+@with_control
 def test_a_spin_that_only_four_closures_show_is_within_the_protection_level(trigger):
     def spin(t, step):
         if trigger and 10 < t < 18:
@@ -164,7 +164,7 @@ def test_a_spin_that_only_four_closures_show_is_within_the_protection_level(trig
     require_last_pose_protected(mine, 1)
 
 
-@open_bug_with_control("it is unprotected", "a stand that nothing checks is not in doubt")
+@with_control
 def test_a_lift_with_nothing_known_beyond_is_within_the_protection_level(trigger):
     mine = Mine(0, 80, bend=0).hang_tags(last_m=15)
     lift = Wheels(slip=lambda t, step: np.zeros(3) if trigger and 35 < t < 65 else None)

@@ -1,13 +1,18 @@
 """A tag that has moved is disputed, both of its places are covered, and no other tag suffers."""
 
+from dataclasses import replace
+
 import numpy as np
+import pytest
 
 from tests.engines.clustered.fleet.test_small_moves import TAG, passes
 from tests.open_bugs import open_bug_with_control, with_control
+from tests.verdicts.knocks import Knock
 from tests.verdicts.mines import (
     Camera,
     Mine,
     Wheels,
+    cruise,
     there_and_back,
 )
 from tests.verdicts.told import (
@@ -56,3 +61,31 @@ def test_a_tag_that_is_knocked_in_view_bends_no_map(trigger):
 def test_a_move_that_a_central_test_would_see_is_disputed(trigger):
     moved = next(passes(0.05 if trigger else 0.15, 1.0))
     assert moved.landmarks.disputed.tolist() == [TAG], "the move is not disputed"
+
+
+@pytest.mark.parametrize(
+    "seed", [20, 24, 35, 60, 129, *(pytest.param(x, marks=pytest.mark.long) for x in range(80, 120))]
+)
+def test_a_knock_is_covered_at_any_rate_and_with_any_camera(seed):
+    told = played(mine := Knock.drawn(seed).mine())
+    told.require_undisputed(but=[2])
+    told.require_covered(6, tags=mine.tags_at(np.inf))
+
+
+@pytest.mark.parametrize("seed", [12, 20])
+def test_with_no_knock_nothing_is_in_doubt(seed):
+    told = played(replace(Knock.drawn(seed), move_sigmas=0).mine())
+    assert not told.status.disputed and not told.status.conflicts
+
+
+def test_the_parted_sightings_leave_the_means_at_the_batchs():
+    finding = played(Knock.drawn(24).mine()).finding()
+    assert finding.compared and finding.near and not finding.faults
+
+
+def test_three_looks_from_different_spots_show_a_new_place():
+    mine = Mine(0, 20).hang_tags()
+    mine.move_tag(2, [0.1, 0.7], after_s=13)
+    mine.drive(0, [cruise(20, 1)], Camera(every=10), hz=5)
+    assert sum(x["landmark"] == 2 and x["t"] > 13 for x in mine.of_kind("sighting")) == 3
+    require_both_places(mine, 2)

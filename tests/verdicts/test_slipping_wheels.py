@@ -6,6 +6,7 @@ import pytest
 
 from driftmap.model.measurements import Sighting
 from tests.engines.clustered.fleet.table import Table
+from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.slipping import Slip, misses
 from tests.verdicts.told import MISSED
 
@@ -28,3 +29,17 @@ def test_a_false_range_between_true_ones_is_no_slip(seed):
     table = Table(logs).rest()
     assert len(table.snapshot(0).evidence.rejected) == 1
     assert table.engine(0).poses(0, 10**6, 1).covariances[:, 0, 0].max() < 0.06**2
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(2103, id="a leap that a rough camera spans"),
+        pytest.param(1044, id="a stand that ranges refute"),
+        pytest.param(1025, id="a spin that no one sighting refutes", marks=pytest.mark.long),
+        pytest.param(2084, id="a stand that is within its noise", marks=pytest.mark.long),
+    ],
+)
+def test_a_slip_that_its_owner_cannot_test_is_covered(seed):
+    outcome = Trial(seed).run()
+    assert not outcome.is_hidden and not outcome.failures

@@ -112,7 +112,7 @@ def _covering(
 ) -> Selection:
     solution = selection.solution
     conflict = Conflict(*(tuple(solution.problem.claims[at] for at in x.tolist()) for x in (kept, out)))
-    others = OtherAnswers(solution, selection.inliers.frames, sides, doubts) if doubts or sides else None
+    others = OtherAnswers(solution, sides, doubts) if doubts or sides else None
     return replace(
         selection,
         conflicts=selection.conflicts + [conflict] * (conflict not in selection.conflicts),

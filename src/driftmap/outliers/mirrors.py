@@ -116,7 +116,7 @@ class _Sides:
                 columns.append(moves.reshape(-1, 1))
         if not columns:
             return selection
-        others = OtherAnswers(solution, selection.inliers.frames, [], [], columns)
+        others = OtherAnswers(solution, [], [], columns)
         return replace(selection, others=others.joined(selection.others))
 
     def try_together(self, wall: dict[int, int], axles: Sequence[Axle]) -> None:

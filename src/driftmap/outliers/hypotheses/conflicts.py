@@ -46,7 +46,6 @@ class OtherAnswers:
     def __init__(
         self,
         solution: Solution,
-        frames: Ints,
         sides: Iterable[tuple[Ints, Ints]],
         doubted: Iterable[Strained],
         solved: Iterable[Floats] = (),
@@ -57,9 +56,6 @@ class OtherAnswers:
         """
         self._solved, self._pose_count = [*solved], solution.problem.pose_count
         self._sigma, self._group, self._forces = solution.sigma, solution.problem.group, []
-        self._adrift = np.isin(
-            frames, frames[solution.loose]
-        )  # Poses near a tag may hang from something else.
         for kept, rivals in sides:
             held = solution.whitened(kept)[0].T
             response, gives = solution.sigma.times(held.toarray(order="C")), []
@@ -90,7 +86,7 @@ class OtherAnswers:
         slots = (node[:, None] * dof + np.arange(dof)).ravel()
         at = np.ones(len(slots)), (slots, np.arange(len(slots)))
         renumbered = csc_array(at, shape=(len(solution.values) * dof, len(slots)))
-        other._sigma, other._adrift = solution.sigma, np.zeros(len(solution.values), dtype=bool)
+        other._sigma = solution.sigma
         other._forces = [(renumbered @ held, gives) for held, gives in self._forces]
         other._solved = [renumbered @ moves for moves in self._solved]
         other._pose_count = solution.problem.pose_count
@@ -115,7 +111,6 @@ class OtherAnswers:
             parts = np.split(moves.reshape(nodes, self._group.dof, -1), [self._group.dim], axis=1)
             sizes = [np.linalg.norm(part, axis=1).max(axis=1) for part in parts]
             farthest = np.maximum(farthest, np.column_stack(sizes))
-        farthest[self._adrift] = ANYWHERE
         farthest[self._pose_count :, 1] = np.nan
         return farthest
 

@@ -106,13 +106,14 @@ class _Pulls:
         """Each landmark, and the most that the start or end of one robot's gains while the poses stay."""
         nodes, firsts, landmark = np.unique(self._nodes, return_index=True, return_inverse=True)
         forces, stiffness = (np.insert(x.cumsum(0), 0, 0, axis=0) for x in (self._forces, self._stiffness))
-        whole, track = np.add.reduceat(self._stiffness, firsts)[landmark], owners(self._starts)
+        total, whole = (np.add.reduceat(x, firsts)[landmark] for x in (self._forces, self._stiffness))
+        track = owners(self._starts)
         cuts, scores = np.arange(len(track)), np.zeros(len(nodes))
+        together = _gains(total, whole, whole)  # That is against a survey, and no sign of a move.
         for first, stop in (self._starts[track], cuts + 1), (cuts, self._starts[track + 1]):
             force, own = forces[stop] - forces[first], stiffness[stop] - stiffness[first]
-            gains = _gains(force, own, whole) + ~self._is_summed * _gains(force, whole - own, whole)
-            is_all = (stop - first == np.bincount(landmark)[landmark]) & ~self._is_summed
-            np.maximum.at(scores, landmark[~is_all], gains[~is_all])
+            of_rest = _gains(total - force, whole - own, whole) - together
+            np.maximum.at(scores, landmark, _gains(force, own, whole) + ~self._is_summed * of_rest)
         return nodes, scores
 
     def move_of_the_later(self, node: int) -> Move:
@@ -165,9 +166,11 @@ class _Groups(NamedTuple):
         return np.where(is_vouched, _gains(moving @ self.forces, held, own), 0.0)
 
 
-def _gains(forces: Floats, held: Floats, whole: Floats) -> Floats:
-    """fᵀ M⁻¹ f, where M is what is `held` of a `whole` stiffness, and may be all rounding."""
+def shifts_under(forces: Floats, held: Floats, whole: Floats) -> Floats:
+    """M⁻¹ f, where M is what is `held` of a `whole` stiffness, and may be all rounding."""
     ridges = (_LEAST_REDUNDANCY * np.einsum("nii->n", whole) + 1e-30)[:, None, None] * np.eye(forces.shape[1])
-    return np.nan_to_num(
-        np.einsum("ni,ni->n", forces, regular.solve(held + ridges, forces[..., None])[..., 0])
-    )
+    return np.nan_to_num(regular.solve(held + ridges, forces[..., None])[..., 0])
+
+
+def _gains(forces: Floats, held: Floats, whole: Floats) -> Floats:
+    return np.einsum("ni,ni->n", forces, shifts_under(forces, held, whole))

@@ -58,7 +58,7 @@ def with_other_sides(problem: Problem, select: Callable[[Problem], Verdicts]) ->
             moves.append(displacements(problem.group, inliers, other[0].inliers))
     if not moves:
         return verdicts
-    others = OtherAnswers(selection.solution, inliers.frames, [], [], moves).joined(selection.others)
+    others = OtherAnswers(selection.solution, [], [], moves).joined(selection.others)
     return replace(selection, conflicts=conflicts, others=others), refuted
 
 

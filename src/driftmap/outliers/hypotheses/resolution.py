@@ -22,7 +22,7 @@ from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.solver import solve
 from driftmap.gaussian.tables import NOWHERE
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.growth import Growth
 from driftmap.outliers.gating.state import FINAL_STEPS
 from driftmap.outliers.hypotheses.conflicts import Conflict
@@ -56,6 +56,7 @@ class Place:
     votes: int = 0
     sighted: float = 0.0  # The information of its lone sightings.
     trusted: bool = False  # One of its sightings is, so it can't be set aside.
+    is_by_arcs: bool = False  # Its sightings give no point, but only cross there.
 
     @property
     def support(self) -> tuple[bool, float, int]:
@@ -139,11 +140,9 @@ class Resolution:
         def point(place: Place) -> Floats:
             if place.information:
                 return values[copy[id(place)], : len(place.point)]
-            return (
-                self.growth.backbone.ends.points(np.array(place.singles), values).mean(axis=0)
-                if place.singles
-                else place.point
-            )
+            if place.is_by_arcs or not place.singles:
+                return place.point
+            return np.asarray(self._as_stated(np.array(place.singles), values).mean(axis=0))
 
         ordered = sorted(self._second_places, key=lambda pair: min(pair[1].held + pair[1].singles))
         backbone = self.growth.backbone
@@ -255,7 +254,7 @@ class Resolution:
         is_out[self.hinges] = False
         out = np.flatnonzero(is_out[self.claim] & ends.is_point)
         out = out[self.frames[ends.anchor[out]] == self.frames[given.end_node[out]]]
-        out = out[np.bincount(given.end_node[out])[given.end_node[out]] >= DISPUTING]
+        out = out[np.bincount(given.end_node[out])[given.end_node[out]] > 1]
         for seen in (out[alike] for alike in batches(given.end_node[out])):
             landmark = int(given.end_node[seen[0]])
             for place in self._spots(seen, int(self.frames[landmark])):
@@ -269,21 +268,51 @@ class Resolution:
         ends = self.growth.backbone.ends
         if frame == NOWHERE:
             return
-        is_arc = self.given.polar[self.claim[seen]] & is_rough(ends, seen)
+        is_arc = self._are_arcs(seen)
         if is_arc.sum() >= DISPUTING:
             spot, own = agreed_spot(ends, seen[is_arc], self.values)
             if len(own) >= DISPUTING:
-                yield Place(frame, spot, NEAR_M, set(), singles=own.tolist())
+                yield Place(frame, spot, NEAR_M, set(), singles=own.tolist(), is_by_arcs=True)
         seen = seen[~is_arc]
-        while len(seen) >= DISPUTING:
-            points, reach_m = ends.points(seen, self.values), NEAR_SIGMAS / 2 * ends.sigma_m[seen]
+        while len(seen) > 1:
+            points, reach_m = self._as_stated(seen, self.values), NEAR_SIGMAS / 2 * ends.sigma_m[seen]
             are_near = cdist(points[spread(np.arange(len(seen)), _MOST_TRIED)], points) < reach_m
             spot = np.median(points[are_near[are_near.sum(axis=1).argmax()]], axis=0)
-            if (agree := np.linalg.norm(points - spot, axis=1) < reach_m).sum() < DISPUTING:
+            agree = np.linalg.norm(points - spot, axis=1) < reach_m
+            if agree.sum() < DISPUTING and not self._are_of_a_move(seen[agree]):
                 return
             own, seen = seen[agree], seen[~agree]
             sighted = ends.information[own].sum()
             yield Place(frame, spot, ends.sigma_m[own].min(), set(), singles=own.tolist(), sighted=sighted)
+
+    def _are_arcs(self, seen: Ints) -> Bools:
+        """The sightings that give no point, even to within a metre."""
+        ends, claims = self.growth.backbone.ends, self.claim[seen]
+        is_blurred = ~ends.whole[claims] | (ends.sigma_m[seen] > MISREAD_M)
+        return np.asarray(self.given.polar[claims] & is_rough(ends, seen) & is_blurred)
+
+    def _as_stated(self, seen: Ints, values: Floats) -> Floats:
+        """Where those ends put their landmark. Trilateration has moved the values of a rough tag's ends."""
+        given, ends = self.given, self.growth.backbone.ends
+        is_polar = given.polar[self.claim[seen]] & ~self._are_arcs(seen)
+        points, polar = ends.points(seen, values), seen[is_polar]
+        stated = given.group.cartesian(given.end_value[polar, : given.group.dim])
+        points[is_polar] = given.group.from_local(values[ends.anchor[polar]], stated)
+        return points
+
+    def _are_of_a_move(self, seen: Ints) -> bool:
+        """Whether they are from different spots, and none comes between two of its robot's that are in.
+
+        A slow camera may get no more looks at a tag's new place. Nor do looks so far apart err alike.
+        """
+        given, ends = self.given, self.growth.backbone.ends
+        poses = ends.anchor[seen]
+        if len(seen) < 2 or np.ptp(self.values[poses, : given.group.dim], axis=0).max() < MISREAD_M:
+            return False
+        kept = ends.anchor[(given.end_node == given.end_node[seen[0]]) & self.used[self.claim]]
+        kept = kept[kept < len(given.keys.poses)]  # A sum doesn't say when it saw the tag.
+        spans = (kept[own] for own in batches(ends.robots_of(kept)))
+        return not any(((span.min() < poses) & (poses < span.max())).any() for span in spans)
 
     def _drop_strays(self) -> None:
         is_in = self.used.copy()

@@ -56,16 +56,21 @@ class Rival(NamedTuple):
     understated: float = 1.0  # How many times the stated variance of paths would let those closures pass.
 
 
-def rivals_of(growth: Growth) -> list[Rival]:
-    """Likeliest first."""
+def stretch_ends(growth: Growth) -> Ints:
+    """The last pose's end of each piece that is in, and has no landmarks."""
     solution, given = growth.state.solution, growth.backbone.given
     is_bare = given.of_kind(Kind.PIECE) & (np.diff(given.end_start) == 1)
     is_bare &= solution.inside[: len(given.claims)]
     ends = np.flatnonzero(is_bare[given.end_claim] & growth.backbone.ends.rigid)
     poses, anchors = given.keys.poses, growth.backbone.ends.anchor
-    ends = ints(end for end in ends.tolist() if poses[anchors[end]][0] == poses[given.end_node[end]][0])
-    if not len(ends := ends[~_spanned(growth)[anchors[ends]]]):
-        return []
+    return ints(end for end in ends.tolist() if poses[anchors[end]][0] == poses[given.end_node[end]][0])
+
+
+def rivals_of(growth: Growth) -> tuple[list[Rival], Ints]:
+    """Likeliest first. Also returns the stretches that are believed, but that no protection level trusts."""
+    solution, given, ends = growth.state.solution, growth.backbone.given, stretch_ends(growth)
+    if not len(ends := ends[~_spanned(growth)[growth.backbone.ends.anchor[ends]]]):
+        return [], _NONE
     stretches, problem = given.end_claim[ends], solution.problem
     is_tie = solution.inside[problem.end_claim] & ~np.isin(problem.end_claim, stretches)
     firsts = problem.end_node[problem.end_start[problem.end_claim]]  # An amendment has no anchor.
@@ -74,15 +79,16 @@ def rivals_of(growth: Growth) -> list[Rival]:
     )
     part = forest.joined(np.arange(problem.node_count), hubs[is_tie], problem.end_node[is_tie])
     links = part[np.stack([problem.anchor[stretches], problem.end_node[ends]])]
-    graph = _Graph(growth, part, stretches, links, _are_stands(growth, ends))
-    return [*graph.in_loops(), *graph.against_all()]
+    graph = _Graph(growth, part, stretches, links, are_stands(growth, ends))
+    groups = [*_agreeing(growth)]
+    return [*graph.in_loops(), *graph.against_all(groups)], graph.unvouched(groups)
 
 
 def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
     """Each of those stretches, giving way as the opposed claims need: as it best can, and by a shift."""
     dim, dof = solution.problem.group.dim, solution.problem.group.dof
     jacobian, residual = solution.whitened(opposed)
-    effects = _effects(solution, jacobian, series)
+    effects = effects_of(solution, jacobian, series)
     effects[np.abs(effects).max(axis=(1, 2)) < NO_EFFECT] = 0
     shifts = roots_of(solution, series)[:, :, :dim]
     best, shifted = np.linalg.pinv(effects, rcond=1e-9), shifts @ np.linalg.pinv(effects @ shifts, rcond=1e-9)
@@ -96,7 +102,7 @@ def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
     return found
 
 
-def _effects(solution: Solution, jacobian: csr_array, stretches: Ints) -> Floats:
+def effects_of(solution: Solution, jacobian: csr_array, stretches: Ints) -> Floats:
     """By stretch: on those rows, of a sigma in each row of `roots_of`."""
     rows = starts_of(solution.problem.claim_rows[stretches])[:-1, None] + np.arange(
         solution.problem.group.dof
@@ -139,7 +145,7 @@ def _mends(growth: Growth, stretches: Ints, ways: Floats, opposed: Ints) -> bool
     """Whether the opposed claims would all pass, if one stretch were off within the axes in its `ways`."""
     solution, axes = growth.state.solution, ways.shape[1]
     jacobian, residual = solution.whitened(spread(opposed, _NEIGHBOURS))
-    effects = _effects(solution, jacobian, stretches)
+    effects = effects_of(solution, jacobian, stretches)
     whiten = regular.inverse(
         regular.cholesky(np.eye(len(residual)) + solution.sigma.between(jacobian, jacobian))
     )
@@ -172,7 +178,7 @@ def _steps_so_far(growth: Growth) -> Ints:
     return steps.cumsum()
 
 
-def _are_stands(growth: Growth, ends: Ints) -> Bools:
+def are_stands(growth: Growth, ends: Ints) -> Bools:
     """Whether each has crept, by less than a sigma a step. In a loose pose graph a stride is less too."""
     given, group = growth.backbone.given, growth.problem.group
     moves = group.difference(group.identity(), growth.backbone.ends.value[ends])
@@ -262,10 +268,10 @@ class _Graph(NamedTuple):
                     self._unchecked(cut),
                 )
 
-    def against_all(self) -> list[Rival]:
+    def against_all(self, groups: list[tuple[Ints, Ints]]) -> list[Rival]:
         """False closures come in runs. So a run must show a lift, or be over twice any that stays false."""
         closure = self.growth.candidates.closure
-        found = [(group, self.against(group, sides)) for group, sides in _agreeing(self.growth)]
+        found = [(group, self.against(group, sides)) for group, sides in groups]
         explained = np.concatenate([_NONE, *(group for group, rival in found if rival)])
         false = (np.setdiff1d(group[closure[group]], explained) for group, _ in found)
         most = 2 * max(map(len, false), default=0)
@@ -314,6 +320,24 @@ class _Graph(NamedTuple):
                 stated, doubts = claims[growth.candidates.end[group] >= 0], giving(solution, series, claims)
                 return Rival(cut, series, stated, price, least, doubts, self._unchecked(cut), scale)
         return None
+
+    def unvouched(self, groups: list[tuple[Ints, Ints]]) -> Ints:
+        """The first of each stand that nothing checks, and the outermost of what agreeing closures fail by.
+
+        A robot has far more often parked than ridden a lift, and such closures are mostly one false run. But
+        nothing bounds the error if it is otherwise.
+        """
+        growth, problem = self.growth, self.growth.problem
+        stands = self.stretches[self.stands]
+        if len(stands):
+            stands = stands[forest.bridges(len(self.part), *self.links)[self.stands]]
+        found = [stands[~np.isin(problem.anchor[stands], problem.end_node[problem.end_start[stands]])]]
+        for group, sides in () if growth.exhausted else groups:
+            is_across = np.not_equal(*self.part[sides]) & growth.candidates.closure[group]
+            parts, anywhere = self.part[sides[:, is_across]], np.ones_like(self.stands)
+            if is_across.sum() > 1 and (parting := self._parting(parts, anywhere, may_be_many=False)):
+                found.append(self.stretches[parting[1][[0, -1]]])
+        return np.unique(np.concatenate(found))
 
     def _is_lift(self, rival: Rival) -> bool:
         """Up is the frame's z, or the robot's own."""

@@ -80,7 +80,6 @@ def test_a_joint_answer_takes_a_cameras_lag_for_one_error():
     assert abs(errors_m.mean()) < 5 * along.mean() ** 0.5
 
 
-@open_bug("unmeasured-axis-of-a-step")
 def test_one_step_with_an_unmeasured_axis_leaves_a_peers_tags_sharp():
     for step in (99, 150, *range(10, 200, 20)):  # Rounding decides which of them show it.
         log = [replace(PRIOR, value=[0, 50, 1.9]), *untagged(200)]
