@@ -6,6 +6,6 @@
 
 **Cause.** `ids_for` in `formats/owners.py` drops a lone letter, and `about.json` does not keep the landmarks' keys. So `FurtherShift` can't tell them apart, as it does for a data set.
 
-**Fix.** None yet: the bug is open.
+**Fix.** `about.json` keeps the keys, and a further shift gives them the ids that it would give a data set's. Days that an earlier release converted lack them.
 
-**Test.** `tests/fleet/test_outside_programs.py::test_converted_days_keep_landmarks_of_other_letters_apart`, which is expected to fail.
+**Test.** `tests/fleet/test_outside_programs.py::test_converted_days_keep_landmarks_of_other_letters_apart`.

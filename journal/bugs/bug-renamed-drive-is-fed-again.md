@@ -11,4 +11,5 @@ An operator can be led to do the same by hand. A backup from before the rename s
 **Fix.** `rename` notes in the folder what it has moved, with checksums, and a further shift cuts its copies of that drive there. Comparing the logs alone would take two
 made-up drives that begin alike for one. `test_a_renamed_drive_is_not_fed_to_its_old_id_again` shows it.
 
-**Open.** A client can still post the drive to its old id. `test_a_renamed_drive_counts_once_if_it_is_posted_to_its_old_id` shows that, as an expected failure.
+A client may also post the drive to its old id. A later life that has all the moved life's first marks is cast out as a copy (`test_a_renamed_drive_counts_once_if_it_is_posted_to_its_old_id`).
+One equal mark would not do, since two drives may begin with the same hundred surveys. A drive that began on a backup has its marks at other `seq`s, and is not known again in this way.

@@ -1,7 +1,6 @@
 """A drawing on another datum gives no room that the fleet's own drawing lacks."""
 
 import numpy as np
-import pytest
 from pyproj import Transformer
 
 from driftmap import InputError, Walls
@@ -10,6 +9,7 @@ from driftmap.formats.recording import datum_of
 from tests.clearance.mines import write
 from tests.clearance.test_grids import scenario
 from tests.clearance.test_routes import clear, tags
+from tests.open_bugs import with_control
 
 GDA94, GDA2020 = "EPSG:28351", "EPSG:7851"
 
@@ -21,7 +21,7 @@ def saved_in(crs, folder):
     return path
 
 
-@pytest.mark.parametrize("trigger", [True, False])
+@with_control
 def test_a_rough_datum_shift_makes_no_rock_clear(trigger, tmp_path):
     saved_in("OGC:CRS84", tmp_path)
     shift = open_source(scenario(tmp_path))

@@ -5,15 +5,15 @@ import subprocess
 import sys
 
 import numpy as np
-import pytest
 
 import driftmap
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.folders.shifts import Earlier, FurtherShift, day_of
 from driftmap.formats import open_source, write_recording
+from driftmap.formats.recording import about
 from driftmap.model.measurements import Sighting
 from tests.clearance.test_grids import draw, scenario
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 # Its first worker is ended while it waits for a reply, which fixes the order in which replies are read.
 PLANNER = """
@@ -39,7 +39,7 @@ def python(*words):
     ).stdout
 
 
-@pytest.mark.parametrize("trigger", [True, False])
+@with_control
 def test_forked_workers_of_an_attached_fleet_get_their_own_answers(trigger):
     seen = {"t": 0, "kind": "sighting", "pose": 0, "sigma": [0.05, 0.01]}
     with driftmap.Fleet(robots=1) as fleet:
@@ -47,7 +47,7 @@ def test_forked_workers_of_an_attached_fleet_get_their_own_answers(trigger):
         assert python("-c", PLANNER, fleet.folder, trigger).split() == ["9"], "it is another tag's"
 
 
-@pytest.mark.parametrize("trigger", [True, False])
+@with_control
 def test_an_export_by_url_is_on_the_fleets_grid(trigger, tmp_path):
     draw(tmp_path)
     with driftmap.Fleet(scenario(tmp_path), speed=10) as fleet:
@@ -72,13 +72,15 @@ def lettered_day(path, letter, y):
     return path
 
 
-@open_bug_with_control("tags share ids", "journal/bugs/bug-converted-days-share-landmark-ids.md")
+@with_control
 def test_converted_days_keep_landmarks_of_other_letters_apart(trigger, tmp_path):
     days = [open_source(lettered_day(tmp_path / f"{x}.g2o", x, 2 + n), robots=1) for n, x in enumerate("lm")]
     for n in range(2 * trigger):
         write_recording(days[n], tmp_path / f"day{n}")
         days[n] = open_source(tmp_path / f"day{n}")
-    earlier = Earlier(1, {}, 0.0, 0.0, None, [], None, renaming=day_of(days[0]).renaming())
+    earlier = Earlier(
+        1, {}, 0.0, 0.0, None, [], None, about=about(days[0]), renaming=day_of(days[0]).renaming()
+    )
     days[1] = FurtherShift(days[1], earlier, RunFolder(tmp_path), False)
     seen = {m.landmark for day in days for m in day.measurements(0) if isinstance(m, Sighting)}
     assert len(seen) == 6, "tags share ids"

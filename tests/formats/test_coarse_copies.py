@@ -1,12 +1,12 @@
 """An edge that is saved again with fewer digits is one measurement."""
 
 import numpy as np
-import pytest
 
 from driftmap.formats import open_source
+from tests.open_bugs import with_control
 
 
-@pytest.mark.parametrize("trigger", [True, False])
+@with_control
 def test_a_copy_with_four_decimal_places_counts_once(trigger, tmp_path):
     steps = np.random.default_rng(0).normal([1, 0, 0], [0.05, 0.05, 0.01], (30, 3))
     lines = [

@@ -10,6 +10,7 @@ from driftmap.model.measurements import Odometry, Sighting, Start
 from tests.formats.bag_writer import SPACE, Drive, Message, pose, write_bag
 from tests.formats.test_bag_drives import count, worst_miss_m
 from tests.formats.test_bag_forms import is_tag, read
+from tests.open_bugs import with_control
 
 DRIVE = Drive(0)
 USUAL = DRIVE.messages()
@@ -20,7 +21,7 @@ def may_be_refused(trigger):
     return suppress(*[InputError] * trigger)
 
 
-@pytest.mark.parametrize("trigger", [True, False])
+@with_control
 def test_a_static_mount_that_changes_moves_no_earlier_sighting(trigger, tmp_path):
     def mount(t):
         return SPACE.compose(pose(yaw=0.3 * (t >= 5)), DRIVE.camera)
@@ -55,7 +56,7 @@ def stamped_later(trigger):
     return [as_listed(each).but(stamp_off_s=0.02 * trigger) for each in TAGS], {"tags": "/tf,/markers"}
 
 
-@pytest.mark.parametrize("trigger", [True, False])
+@with_control
 @pytest.mark.parametrize("form", [logged_later, on_one_topic, stamped_later])
 def test_a_restated_detection_counts_once(form, trigger, tmp_path):
     copies, settings = form(trigger)
@@ -63,7 +64,7 @@ def test_a_restated_detection_counts_once(form, trigger, tmp_path):
     assert count(log, Sighting) == len(TAGS), "they count twice"
 
 
-@pytest.mark.parametrize("trigger", [True, False])
+@with_control
 @pytest.mark.parametrize(("height_m", "silent_s"), [(1.2, 0), (0, 0.9)])
 def test_a_reset_at_a_height_or_after_a_pause_is_a_break(height_m, silent_s, trigger, tmp_path):
     def reset(each):
@@ -74,7 +75,7 @@ def test_a_reset_at_a_height_or_after_a_pause_is_a_break(height_m, silent_s, tri
     assert count(read(write_bag(tmp_path / "bag", moves)), Start) == 2, "the reset is bridged"
 
 
-@pytest.mark.parametrize("trigger", [True, False])
+@with_control
 def test_two_publishers_of_one_odometry_are_not_mixed(trigger, tmp_path):
     drift = pose(0.6, 0.8, yaw=0.1)
     moves = [Message("/tf", t, "odom", "base_link", DRIVE.at(t)) for t in DRIVE.times(19.94)]
@@ -85,7 +86,7 @@ def test_two_publishers_of_one_odometry_are_not_mixed(trigger, tmp_path):
         assert np.linalg.norm(steps, axis=1).max() < 0.5, "the path zigzags"
 
 
-@pytest.mark.parametrize("trigger", [True, False])
+@with_control
 def test_a_camera_with_the_name_of_another_robots_gives_only_its_own(trigger, tmp_path):
     def renamed(frame):
         return frame.replace("truck/camera", "camera") if trigger else frame

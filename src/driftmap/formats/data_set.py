@@ -144,7 +144,7 @@ class DataSet:
 
         An id may be a rank or a symbol's index, so two files can give one to different landmarks.
         """
-        new = _ids_after(keys, self.landmark_keys, self._landmark_ids.values())
+        new = ids_after(keys, self.landmark_keys, self._landmark_ids.values())
 
         def renamed(item: Measurement) -> Measurement:
             if isinstance(item, Sighting | Survey) and new.get(item.landmark, item.landmark) != item.landmark:
@@ -165,7 +165,7 @@ class DataSet:
         before, now = (
             {r: name for name, r in each.items()} for each in (robot_of_symbol, self.robot_of_symbol)
         )
-        new = _ids_after(before, now, self.robots)
+        new = ids_after(before, now, self.robots)
         if all(robot == was for was, robot in new.items()):
             return self
 
@@ -267,9 +267,7 @@ class DataSet:
         return Closure(pose=pose, peer=peer, peer_pose=peer_pose, trusted=bool(edge.trusted), **common)
 
 
-def _ids_after(
-    before: Mapping[int, object], now: Mapping[int, object], used: Iterable[int]
-) -> dict[int, int]:
+def ids_after(before: Mapping[int, object], now: Mapping[int, object], used: Iterable[int]) -> dict[int, int]:
     """For each id of `now`, the one that its name had `before`; or else itself, unless that is taken."""
     known, taken = {name: id for id, name in before.items()}, {*before, *used}
     free = (id for id in count() if id not in taken)

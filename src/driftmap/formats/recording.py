@@ -89,6 +89,7 @@ class About(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
     origin_robot: Id | None = None  # Its prior is no evidence, and only chooses a frame.
     drawing_origin: Annotated[tuple[float, ...], msgspec.Meta(max_length=3)] = ()  # Added to the drawing.
     leads_s: dict[int, float] = {}  # By robot: how much more than `start_s` its own clock said.
+    landmark_keys: dict[int, int] = {}  # By id: what a data set called the landmark.
 
     def marks(self) -> tuple[tuple[float, ...], ...]:
         """Where some of the tunnels end."""
@@ -100,7 +101,8 @@ def about(source: Source | None) -> About:
     tunnels = [line.tolist() for line in getattr(source, "centre_lines", list)()]
     grid, origin_robot = getattr(source, "grid", None), getattr(source, "origin_robot", None)
     start_s, drawing_origin = getattr(source, "start_s", 0.0), getattr(source, "drawing_origin", ())
-    return About(start_s, grid, tunnels, origin_robot, drawing_origin, getattr(source, "leads_s", {}))
+    keys = getattr(source, "landmark_keys", {})
+    return About(start_s, grid, tunnels, origin_robot, drawing_origin, getattr(source, "leads_s", {}), keys)
 
 
 def datum_of(source: Source) -> Datum:
@@ -142,7 +144,7 @@ class Recording:
         self._skipped_s, self._last_measurement_s = self._check_streams()
         self.start_s, self.grid = self._about.start_s + self._skipped_s, self._about.grid
         self.drawing_origin, self.leads_s = self._about.drawing_origin, self._about.leads_s
-        self.origin_robot = self._about.origin_robot
+        self.origin_robot, self.landmark_keys = self._about.origin_robot, self._about.landmark_keys
         self._faults = list(map(self._in_shift_time, sorted(self._read_faults(), key=lambda event: event.t)))
         last_link_s, self._links_in_order = self._check_links()
         last_measurement_s = self._last_measurement_s - self._skipped_s

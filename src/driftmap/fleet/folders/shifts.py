@@ -16,11 +16,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.folders.converted import Converted
 from driftmap.fleet.plan import Waiting
 from driftmap.formats.data_set import DataSet
 from driftmap.formats.export import Day, Renaming
 from driftmap.formats.frame import unheld
-from driftmap.formats.recording import About, about
+from driftmap.formats.recording import About, Recording, about
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.errors import InputError
@@ -96,10 +97,13 @@ class FurtherShift:
     """A `Source` whose logs begin with the earlier shifts', which it reads from `folder.earlier`."""
 
     def __init__(self, source: Source, earlier: Earlier, folder: RunFolder, seed_given: bool) -> None:
+        keys = {**earlier.about.landmark_keys, **earlier.renaming.keys}
+        if isinstance(source, Recording) and source.landmark_keys and keys:
+            source = Converted(source, keys)
         if isinstance(source, DataSet):
             source = source.uncut() if earlier.renaming.robots and earlier.edition else source
             source = source.unanchored() if earlier.has_frame else source
-            source = source.following(earlier.renaming.keys).driven_by(earlier.renaming.robots)
+            source = source.following(keys).driven_by(earlier.renaming.robots)
         self.today = _another_day(source, earlier, seed_given) if isinstance(source, Shift) else source
         self.earlier, self._folder = earlier, folder
         self.name, self.robots, self.duration_s = source.name, self.today.robots, source.duration_s
@@ -107,6 +111,7 @@ class FurtherShift:
         self.stations = stations_of(self.today)
         known = about(self.today)
         self.grid, self._tunnels = known.grid or earlier.about.grid, known.tunnels or earlier.about.tunnels
+        self.landmark_keys = earlier.about.landmark_keys | known.landmark_keys
         self.drawing_origin = (known if known.tunnels else earlier.about).drawing_origin
         self._unheld = known.origin_robot if earlier.has_frame else None  # As in a converted data set.
         self._clocks_s = earlier.clocks_with(self.today)

@@ -6,7 +6,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.source import FaultEvent
 from tests.engines.clustered.fleet.table import Logs, Table
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, drive, new_id_is_unused  # noqa: F401
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import with_control
 
 PEER, SPARE_ID = 1, 8
 
@@ -54,7 +54,7 @@ def test_a_backup_from_before_a_rename_counts_once_under_a_third_id(trigger, mon
     assert held == len(log), "the drive counts twice"
 
 
-@open_bug_with_control("the drive counts twice", "bug-renamed-drive-is-fed-again")
+@with_control
 def test_a_renamed_drive_counts_once_if_it_is_posted_to_its_old_id(trigger):
     log = drive(200, 1)
     table = Table({0: log, PEER: drive(100, 2, 10.0), NEW_ID: []}).rest()
