@@ -54,5 +54,5 @@ In all 15 the position is nearer with the closure. I had guessed that the bound 
 This moves a limit, and closes no family. At the very edge about one closure in seven leaves a pose beyond the promise, and the robot says "settled". Before, each of them was lost.
 A robot that has had one life keeps the three sigmas, since its exact pin is on its way. So does the warning on raw path.
 
-Schedules 110051 and 9920025 are still refused, with bounds of 15 and 7.9 mm for real errors of 4.7 and 4.8.
+The bound in 110051 [was mistaken](bugs/bug-drag-of-a-whole-pin.md). Schedule 9920025 is still refused, with a bound of 7.9 mm for a real error of 4.8.
 In 47 two lives cut one raw piece at poses 2 and 5. No record has the path between those, so one closure stays out.

@@ -5,9 +5,7 @@ import pytest
 from tests.open_bugs import open_violation
 from tests.virtual.test_search import cases_in, require_no_violation
 
-LOST = "lost", r"robot \d has lost for good \d measurements"
 OPEN = {
-    110051: open_violation(*LOST, "closures on path that three lives have cut differently are lost"),
     130318: open_violation("converges", r"robot \d rejects about", "one term has a moved tag at both places"),
 }
 

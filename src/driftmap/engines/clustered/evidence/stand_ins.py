@@ -15,6 +15,7 @@ import numpy as np
 from scipy.linalg import block_diag, null_space
 
 from driftmap.engines.clustered.contract import Cover, Statement, Subject
+from driftmap.engines.clustered.evidence.hanging import goes_on
 from driftmap.engines.clustered.evidence.raw import FADED, Item, conditional_in, item_of, poses_in
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.gaussian.factor import Claim, Factor, Key, Kind, PoseKey
@@ -125,8 +126,9 @@ def stand_ins(
         loose = (start,) * (not is_first) + (end,) * (not is_last) if not is_rough else ()
         named = [tag for item in path if (factor := item.claims[0].factor) for tag in factor.landmarks]
         tags = np.intersect1d(np.array(named, dtype=np.int64), landmarks).tolist()
+        is_cut_short = is_rough and not (is_first and is_last and not any(goes_on(x, summed) for x in path))
         if pin not in loose and (
-            made := _conditional((*path,), pin, given, (*tags,), loose, window, is_rough)
+            made := _conditional((*path,), pin, given, (*tags,), loose, window, is_cut_short)
         ):
             pins.add(pin)
             yield made
@@ -149,7 +151,7 @@ def _conditional(
     tags: tuple[int, ...],
     loose: tuple[PoseKey, ...],
     window: tuple[int, int],
-    is_rough: bool,
+    is_cut_short: bool,
 ) -> Item | None:
     """None if a `loose` pose, beyond which summed path may go on, still has a hold on the pin."""
     factor = path[0].claims[0].factor
@@ -179,7 +181,9 @@ def _conditional(
     made = Factor(pin, (*poses[len(loose) :],), places[len(loose) :], tags, points, root, np.zeros(group.dof))
     claim = Claim((pin[0], int(Subject.CONDITIONAL), pin[1], pin[1]), Kind.CONDITIONAL, made)
     needs = np.array([row[:2] for item in path for row in item.rows[:1] or item.needs], dtype=np.int64)
-    return item_of(pin[0], Statement(claim, Cover(), needs, window=window, fading=0 if is_rough else FADED))
+    return item_of(
+        pin[0], Statement(claim, Cover(), needs, window=window, fading=0 if is_cut_short else FADED)
+    )
 
 
 def _rigid(group: Group, claim: Claim, given: PoseKey | None) -> Claim:
