@@ -64,6 +64,23 @@ def test_a_rough_camera_refutes_one_of_two_surveys_that_leave_it_in_a_local_fram
     assert worst_sigmas(played(mine).snapshot.landmarks, mine.tags) < 5, MISSED
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_false_survey_costs_a_local_frame_no_track_of_rough_sightings(seed):
+    mine = short_drive(3, Camera(0.3, 0.05, every=3), prior=False)
+    for tag in 2, 5, 6:
+        mine.survey(tag, off_m=(tag == 5) * np.random.default_rng(seed).normal(0, 4, 3))
+    told = played(mine)
+    told.require_kept("sighting")
+    assert worst_sigmas(told.snapshot.landmarks, mine.tags) < 5, MISSED
+
+
+def test_a_few_sightings_refute_two_surveys_whose_labels_are_swapped():
+    mine = short_drive(2, Camera(0.3, 0.05, every=10))
+    for tag, label in (2, 5), (5, 2):
+        mine.survey(tag).update(landmark=label, false=True)
+    played(mine).require_covered()
+
+
 def test_a_false_prior_that_passes_for_a_long_tail_is_covered():
     mine = short_drive(2, Camera(0.3, 0.05, every=3))
     for tag in range(len(mine.tags)):

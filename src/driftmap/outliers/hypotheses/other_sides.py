@@ -122,7 +122,7 @@ class _Holds:
             return _NONE
         own = np.append(self._frames[nodes], frames[1, (self._pairs[0] == nodes[1]) & is_anchor])
         own = np.setdiff1d(own, [0, NOWHERE])
-        if not is_anchor and (not len(own) or (x.landmarks and self._is_far(claim, *nodes.tolist()))):
+        if not is_anchor and (not len(own) or (x.landmarks and self._is_stray(claim, *nodes.tolist()))):
             return _NONE
         links = np.hstack([frames[:, frames[0] > 0], [own, np.roll(own, 1)]])
         chain = forest.joined(np.arange(len(self._frames)), *links)
@@ -138,13 +138,15 @@ class _Holds:
         ends = np.flatnonzero((self._solution.inside & (problem.anchor > 0))[problem.end_claim])
         return np.stack([problem.anchor[problem.end_claim[ends]], problem.end_node[ends]])
 
-    def _is_far(self, sighting: Claim, pose: int, tag: int) -> bool:
-        """Whether its distances from the hinges say that it is far from its tag, as a wrong id mostly is."""
+    def _is_stray(self, sighting: Claim, pose: int, tag: int) -> bool:
+        """Whether its frame has better sightings of its tag, or it is far from that, as a wrong id is."""
         x, group = sighting.factor, self._solution.problem.group
         assert x
         seen = group.cartesian(x.landmark_values) if x.polar else x.landmark_values
         ends = np.stack([self._points[[tag]], group.from_local(self._values[pose], seen)])
         shared = self._pairs[:, (self._frames[[tag, pose]] == self._frames[self._pairs].T).all(axis=1)]
+        if tag in shared[0]:
+            return True
         gaps_m = np.abs(np.subtract(*np.linalg.norm(self._points[shared] - ends, axis=2)))
         return not len(gaps_m) or bool(gaps_m.max() > IN_VIEW_M)
 

@@ -12,6 +12,7 @@ another landmark is, it takes a whole track, since scattered sightings there are
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import numpy as np
 from scipy.spatial.distance import cdist
@@ -371,7 +372,19 @@ class Resolution:
             return self._is_a_misreading(landmark, place)
         if place.votes >= TWINNING:
             return False
-        return bool(len(self._others_at(landmark, place, min(NEAR_SIGMAS / 2 * place.sigma_m, MISREAD_M))))
+        hosts = self._others_at(landmark, place, min(NEAR_SIGMAS / 2 * place.sigma_m, MISREAD_M))
+        # If all the readings of a spot have one wrong id, its survey more likely has the wrong label.
+        return bool(len(hosts)) and (place.votes == 1 or bool(self._is_sighted[hosts].any()))
+
+    @cached_property
+    def _is_sighted(self) -> Bools:
+        """By node: whether anything but a survey holds it, in its frame or as a hinge."""
+        given, is_heard = self.given, self.used.copy()
+        is_heard[self.growth.candidates.claim[self.growth.state.across & self.growth.candidates.sighting]] = (
+            True
+        )
+        sightings = (is_heard & ((given.anchor > 0) | given.is_table))[self.claim]
+        return np.bincount(given.end_node[sightings], minlength=given.node_count) > 0
 
     def _is_surveyed(self, place: Place) -> bool:
         ends = ints(place.held + place.singles)

@@ -109,13 +109,13 @@ def tracks_of(
 
 
 def _are_stood_for(ends: Ends, orphans: Ints) -> Bools:
-    """The surveys that an axle repeats in a local frame. If they led, the repeats would go untested."""
+    """The surveys that an axle repeats in a local frame, and the repeats, which are to be tested there."""
     problem, is_survey = ends.problem, ends.anchor[orphans] == 0
     if not is_survey.any():
         return is_survey
     axles = problem.end_start[ints(at for at, claim in enumerate(problem.claims) if claim.has_mine_axes)]
-    repeats = orphans[np.isin(ends.anchor[orphans], problem.end_node[axles])]
-    return is_survey & np.isin(problem.end_node[orphans], problem.end_node[repeats])
+    is_repeat = np.isin(ends.anchor[orphans], problem.end_node[axles])
+    return is_repeat | is_survey & np.isin(problem.end_node[orphans], problem.end_node[orphans[is_repeat]])
 
 
 def _taken_from(problem: Problem, seen: Ints) -> Iterator[tuple[int, int]]:
