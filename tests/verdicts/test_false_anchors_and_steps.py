@@ -90,14 +90,23 @@ def test_a_false_prior_that_passes_for_a_long_tail_is_covered():
 
 
 @pytest.mark.parametrize("dim", [2, 3])
-def test_two_surveys_whose_labels_are_swapped_lose_to_a_prior(dim):
+def test_two_surveys_whose_labels_are_swapped_tie_with_a_prior(dim):
     mine = short_drive(dim, Camera())
     for tag, label in (1, 4), (4, 1):
         mine.survey(tag).update(landmark=label, false=True)
+    played(mine).require_covered()
+
+
+def test_so_do_two_true_ones_with_a_prior_between_them_that_faces_backwards():
+    mine = Mine(0, 30, bend=0).hang_tags(first_m=5)
+    mine.tags[:2] = [[0, 2], [0, -2]]
+    mine.drive(0, [go(30, 1.5)], hz=4)
+    mine.survey(0)
+    mine.survey(1)
+    mine.of_kind("pose_prior")[0]["value"][2] += np.pi
     told = played(mine)
-    told.require_kept("pose_prior")
+    told.require_kept("survey")
     told.require_covered()
-    told.require_narrow()
 
 
 @pytest.mark.parametrize("glitch", [(0, 0, 0.3), (0, 0, -2.0), (0, 2.0, 0)])

@@ -6,7 +6,7 @@ holds it. So each such *anchor* is left out of a whole selection in turn. If the
 goes out, it is one mistake against one, and error bars cover that selection's places.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import cached_property
 from itertools import permutations
@@ -41,20 +41,16 @@ def with_other_sides(problem: Problem, select: Callable[[Problem], Verdicts]) ->
     if not (in_question := [*losers.values(), *map(holds.around, torn)]):
         return verdicts
     anchors = holds.unchecked(np.concatenate(in_question))
-    if swapped := _swapped(problem, select, anchors, out):
-        selection, refuted = with_other_sides(_without(problem, swapped), select)
-        return selection, refuted | {*swapped}
     conflicts, moves = [*selection.conflicts], list[Floats]()
-    for tries, anchor in enumerate(anchors):
+    for tries, (suspects, trial) in enumerate(_trials(problem, anchors)):
         if not effort.may_try("unchecked anchors", is_within_bound=tries < _MOST_TRIES):
             break
-        other = select(_without(problem, [anchor]))
-        still = _rejected(problem, other)
-        came = [x for x in losers if x not in still and _counts_against(x, anchor, other[0].disputed)]
+        still = _rejected(trial, other := select(trial))
+        came = [x for x in losers if x not in still and _counts_against(x, suspects[0], other[0].disputed)]
         is_even = len(still - out) < len(came) and other[0].disputed <= selection.disputed
-        if is_even and not any(anchor in x.kept and {*came} <= {*x.rejected} for x in conflicts):
-            conflicts.append(Conflict((anchor,), tuple(came)))
-        if is_even or anchor in torn:
+        if is_even and not any({*suspects} <= {*x.kept} and {*came} <= {*x.rejected} for x in conflicts):
+            conflicts.append(Conflict(suspects, tuple(came)))
+        if is_even or (len(suspects) == 1 and suspects[0] in torn):
             moves.append(displacements(problem.group, inliers, other[0].inliers))
     if not moves:
         return verdicts
@@ -62,29 +58,19 @@ def with_other_sides(problem: Problem, select: Callable[[Problem], Verdicts]) ->
     return replace(selection, conflicts=conflicts, others=others), refuted
 
 
-def _swapped(
-    problem: Problem, select: Callable[[Problem], Verdicts], anchors: list[Claim], out: set[Claim]
-) -> list[Claim]:
-    """Two surveys that have beaten another anchor, if all three fit once the two exchange their tags.
+def _trials(problem: Problem, anchors: list[Claim]) -> Iterator[tuple[tuple[Claim, ...], Problem]]:
+    """Each single mistake among those anchors: the claims that it spoils, and the problem without it.
 
-    Swapped labels are one mistake, and such surveys always agree on the distance between them.
+    Two surveys whose labels are swapped are one mistake, and always agree on the distance between them.
     """
-    surveys = [(claim, x) for claim in anchors if (x := claim.factor) and x.landmarks]
-    beaten = {*filter(_is_anchor, out)}
-    if len(surveys) != 2 or not beaten or not effort.may_try("swapped surveys"):
-        return []
-    mended = [
-        replace(claim, factor=replace(own, landmarks=other.landmarks))
-        for (claim, own), (_, other) in permutations(surveys)
-    ]
-    trial = Problem(problem.group, _without(problem, mended).claims + mended)
-    still = _rejected(trial, select(trial))
-    return [claim for claim, _ in surveys] if still < out and not beaten <= still else []
-
-
-def _without(problem: Problem, claims: list[Claim]) -> Problem:
-    names = {claim.name for claim in claims}
-    return Problem(problem.group, [claim for claim in problem.claims if claim.name not in names])
+    for anchor in anchors:
+        yield (anchor,), Problem(problem.group, [x for x in problem.claims if x.name != anchor.name])
+    if len(surveys := {claim: x for claim in anchors if (x := claim.factor) and x.landmarks}) == 2:
+        swapped = {
+            claim.name: replace(claim, factor=replace(own, landmarks=other.landmarks))
+            for (claim, own), (_, other) in permutations(surveys.items())
+        }
+        yield tuple(surveys), Problem(problem.group, [swapped.get(x.name, x) for x in problem.claims])
 
 
 def _is_anchor(claim: Claim) -> bool:
