@@ -81,6 +81,30 @@ def test_a_few_sightings_refute_two_surveys_whose_labels_are_swapped():
     played(mine).require_covered()
 
 
+def test_a_false_second_survey_loses_to_the_first_and_a_prior():
+    mine = short_drive(2, Camera())
+    mine.survey(2)
+    mine.survey(2, off_m=[0.3, 0])
+    told = played(mine)
+    assert not told.status.conflicts
+    told.require_narrow()
+
+
+def test_with_no_prior_it_is_not_averaged_with_the_first():
+    mine = short_drive(2, Camera(), prior=False)
+    mine.survey(2)
+    mine.survey(2, off_m=[0.3, 0])
+    played(mine).require_covered()
+
+
+def test_many_drives_that_each_have_a_conflict_settle():
+    mine = Mine(0, 300).hang_tags()
+    for n in range(6):
+        mine.drive(0, [go(4, 2)], hz=4, start_m=50 * n, start_s=6 * n)
+        mine.survey(mine.measurements[0][-1]["landmark"], off_m=[0.3, 0.4])
+    played(mine).require_covered()
+
+
 def test_a_false_prior_that_passes_for_a_long_tail_is_covered():
     mine = short_drive(2, Camera(0.3, 0.05, every=3))
     for tag in range(len(mine.tags)):

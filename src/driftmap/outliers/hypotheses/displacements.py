@@ -27,12 +27,13 @@ class _Swing(NamedTuple):
     frames: list[int]  # Those that go with it.
 
 
-def displacements(group: Group, kept: Inliers, other: Inliers) -> Floats:
-    """A row for each slot of `kept`. The first column is the move, and each further one a swing."""
+def displacements(group: Group, kept: Inliers, other: Inliers, region: Bools) -> Floats:
+    """Of those nodes, by slot of `kept`. The first column is the move, and each further one a swing."""
     keys, dim = kept.keys, group.dim
     own = np.append(np.arange(len(keys.poses)), keys.pose_count + np.arange(len(keys.landmarks)))
     theirs = np.append(other.keys.find_poses(keys.poses), other.keys.find_landmarks(keys.landmarks))
     is_shared = (theirs >= 0) & (kept.frames[own] == 0) & (other.frames[theirs] != NOWHERE)
+    is_shared &= region[own] | (own == 0)
     own, theirs = own[is_shared], theirs[is_shared]
     is_pose, frames = own < keys.pose_count, other.frames[theirs]
     here, local = _as_poses(group, kept.values[own], is_pose), _as_poses(group, other.values[theirs], is_pose)
@@ -43,7 +44,7 @@ def displacements(group: Group, kept: Inliers, other: Inliers) -> Floats:
     there[~is_pose] = _turned_with_poses(group, here, there, is_pose)
 
     columns = [group.difference(here, there)]
-    for swing in swings:
+    for swing in (swing for swing in swings if np.isin(frames, swing.frames).any()):
         from_pivot = group.pose_of(group.rotation(here), there[:, :dim] - swing.pivot)
         twists = group.adjoint(group.inverse(from_pivot))[:, :, dim:] @ swing.turn
         columns.append(twists * np.isin(frames, swing.frames)[:, None])

@@ -68,7 +68,8 @@ class Place:
     def admits(self, other: "Place") -> bool:
         if self.trusted and other.trusted:
             return True
-        reach = NEAR_SIGMAS * np.hypot(self.sigma_m, other.sigma_m) + NEAR_M
+        may_drift = any(place.information or place.sighted for place in (self, other))  # Surveys don't.
+        reach = NEAR_SIGMAS * np.hypot(self.sigma_m, other.sigma_m) + NEAR_M * may_drift
         return not self.contradicts(other) and bool(np.linalg.norm(self.point - other.point) < reach)
 
     def contradicts(self, other: "Place") -> bool:
