@@ -7,7 +7,7 @@ import pytest
 from driftmap import Fleet
 from driftmap.formats import open_source
 from tests.fleet.support import corridor, eventually
-from tests.open_bugs import open_bug, open_bug_with_control
+from tests.open_bugs import open_bug, with_control
 from tests.view.browser import DRAWN, find, until, until_it_says
 from tests.view.mock_fleet import MockFleet
 from tests.view.test_live_page import page_of
@@ -24,7 +24,7 @@ def deep():
         yield fleet
 
 
-@open_bug_with_control("it is said to keep up", "a robot lags only once a fresh solve has shown it")
+@with_control
 def test_a_robot_whose_news_is_minutes_old_is_not_said_to_keep_up_while_it_solves(tab, trigger):
     fleet, solved = working_fleet(2.0), asyncio.Event()
     fleet.statuses[3]["peer_ages_s"], answer = ages(3, 300.0), fleet._answer
@@ -45,7 +45,7 @@ def test_a_robot_whose_news_is_minutes_old_is_not_said_to_keep_up_while_it_solve
     assert state != "keeping up", "it is said to keep up"
 
 
-@open_bug_with_control("its header is green", "any peer in reach will do, even a relay")
+@with_control
 def test_a_control_room_warns_when_every_vehicle_is_out_of_reach(tab, trigger):
     with Fleet(robots=3 if trigger else 2) as fleet:
         fleet.robot(1).post(corridor(0.0, 5))
@@ -57,7 +57,6 @@ def test_a_control_room_warns_when_every_vehicle_is_out_of_reach(tab, trigger):
         assert tab.locator("#phase.warn").count(), "its header is green"
 
 
-@open_bug("the list passes for whole", "nothing says that it has only the vehicles that were heard of")
 def test_a_control_room_says_that_it_lists_only_those_it_has_heard_of(tab):
     with Fleet(robots=3) as fleet:
         fleet.fault("isolate", 2)
@@ -68,7 +67,7 @@ def test_a_control_room_says_that_it_lists_only_those_it_has_heard_of(tab):
         assert "heard" in tab.text_content("#summary"), "the list passes for whole"
 
 
-@open_bug_with_control("another robot is picked", "Find reads R1 as robot 1")
+@with_control
 def test_find_takes_a_relays_label(tab, deep, trigger):
     tab.goto(page_of(deep))
     until(tab, "live.map.scene.robots.some(robot => robot.label === 'R1')")
@@ -87,7 +86,7 @@ def test_the_control_room_finds_no_level_that_the_live_page_lacks(tab, deep):
         assert min(abs(height_m - each) for each in true_m) < 5, f"a ramp is taken for a level: {name}"
 
 
-@open_bug_with_control("the pose is called fresh", "its age is that of the newest measurement of any kind")
+@with_control
 def test_a_survey_does_not_make_a_robots_own_pose_look_fresh(tab, trigger):
     with Fleet(robots=1) as fleet:
         fleet.robot(0).post(log := corridor(0.0, 5))
@@ -100,7 +99,7 @@ def test_a_survey_does_not_make_a_robots_own_pose_look_fresh(tab, trigger):
         assert float(age.removesuffix(" s")) >= 20, "the pose is called fresh"
 
 
-@open_bug_with_control("the view is lost", "only the picked robot's map says that the mine is in 3D")
+@with_control
 def test_picking_a_robot_that_is_down_keeps_the_levels_and_the_view(tab, trigger):
     fleet = MockFleet(open_source("levels", overrides={"duration_s": 20}), 10.0)
     fleet.stopped_s = {1: 5.0} if trigger else {}
@@ -112,7 +111,7 @@ def test_picking_a_robot_that_is_down_keeps_the_levels_and_the_view(tab, trigger
         assert tab.evaluate("live.map.choices.view") == "tilted", "the view is lost"
 
 
-@open_bug_with_control("it is called settled", "only a second radio group makes the header warn")
+@with_control
 def test_a_fleet_of_one_that_is_cut_off_is_not_called_settled(tab, trigger):
     with Fleet(robots=1 if trigger else 2) as fleet:
         fleet.robot(0).post(corridor(0.0, 5))

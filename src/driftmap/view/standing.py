@@ -34,7 +34,7 @@ def standing_of(
 ) -> Standing:
     """Of a robot whose process runs. It is in the radio group of that `number`, and the largest is first."""
     group, main = groups[number], groups[0]
-    alone = len(group) == 1 < fleet
+    alone = len(group) == 1 and (fleet > 1 or bool(cut_off_by))
     state: State = "behind"
     if account and account.state == "stalled":
         state, why = "stalled", account.reason

@@ -97,7 +97,8 @@ class Live {
   }
 
   /** While measurements flow, a robot that is not behind is doing all that it can. */
-  wordsOf({ state }) {
+  wordsOf({ state, lag_s }) {
+    if (mayBeBehind({ state, lag_s })) return "may be behind";
     if (state === "catching_up") return this.fleet.quiet_for_s === null ? "keeping up" : "catching up";
     return { silent: "not heard from", unasked: "not asked yet" }[state] ?? state;
   }

@@ -96,7 +96,8 @@ class MapView {
       Float64Array.from(inSpace(marks).flatMap((i) => [...marks.position(i)])),
     );
     const points = space === MINE && ground.tunnels.length ? joinedUp(ground.tunnels) : joinedUp(believed);
-    const spatial = all.some((marks) => marks.dimension === 3);
+    if (all.length) this.isSpatial = all.some((marks) => marks.dimension === 3); // A robot that is down has none.
+    const spatial = this.isSpatial;
     const levels = spatial ? this.levelsOf(points, space) : [];
     const errors = all.flatMap((marks) =>
       marks.errors.length && (marks === scene.landmarks || !scene.landmarks?.count)
@@ -207,8 +208,13 @@ class MapView {
     this.repaint();
   }
 
-  /** Goes to a landmark, as in "18", or to a robot, as in "robot 3". If it can't, it says why. */
+  /** Goes to a landmark, as in "18", or to a robot, as in "robot 3" or "R1". If it can't, it says why. */
   find(text) {
+    const stations = this.scene.robots.filter(({ fixed }) => fixed);
+    if (stations.length && /^\s*(c|r\d+)\s*$/i.test(text)) {
+      const station = stations.find(({ label }) => label === text.trim().toUpperCase());
+      return station ? this.find(`robot ${station.id}`) : `no relay ${text.trim()}`;
+    }
     const [, isRobot, digits] = /^\s*(?:(r|robot)|l|landmark|tag)?[\s:#]*0*(\d+)\s*$/i.exec(text) ?? [];
     if (!digits) return text.trim() ? "type a number" : null;
     if (!isRobot) return this.goTo(digits) ? null : `no landmark ${digits} in this map`;

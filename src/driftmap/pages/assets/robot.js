@@ -57,11 +57,11 @@ class Room {
 
   async fetchBelief() {
     if (!this.status || this.trouble) return;
-    const { robot, belief_version, newest_pose, own_age_s } = this.status;
+    const { belief_version, newest_pose } = this.status;
     try {
       const others = (await call("robots")).robots.map(vehicleOf);
-      const own = newest_pose === null ? null : await call("pose").catch(() => null);
-      this.vehicles = [...(own ? [vehicleOf({ ...own, robot, age_s: own_age_s })] : []), ...others];
+      const own = newest_pose === null ? null : await ownVehicle(this.status).catch(() => null);
+      this.vehicles = [...(own ? [own] : []), ...others];
       if (belief_version !== this.version) this.landmarks = marksOf((await call("map")).landmarks);
       Object.assign(this, { version: belief_version, beliefTrouble: "" });
     } catch (error) {
@@ -77,10 +77,13 @@ class Room {
   show() {
     const { status, trouble } = this;
     document.body.classList.toggle("lost", Boolean(trouble));
-    const isAlone = status && !status.peers.length;
+    const peers = new Set(status?.peers.map(String));
+    const others = this.vehicles.filter(({ id }) => id !== `${status.robot}`);
+    const areAllAway = others.length && !others.some(({ id }) => peers.has(id));
     if (trouble) badge(byId("phase"), byId("locked").hidden ? "no answer" : "locked", "broken");
     else if (status?.state === "stalled") badge(byId("phase"), "stalled", "broken");
-    else if (isAlone) badge(byId("phase"), "no radio link", "warn");
+    else if (status && !peers.size) badge(byId("phase"), "no radio link", "warn");
+    else if (areAllAway) badge(byId("phase"), "no vehicle in reach", "warn");
     else if (status?.settled) badge(byId("phase"), "settled with those in reach", "held");
     else if (status) badge(byId("phase"), "taking in news", "unchecked");
     const since = this.heard && `last heard at ${this.heard.toLocaleTimeString("en-GB")}`;
@@ -93,7 +96,6 @@ class Room {
         element("li", {}, `Refused: robot ${robot} at ${address}; ${why}`),
       ),
     );
-    const peers = new Set(status.peers.map(String));
     const vehicles = this.vehicles.map((vehicle) => {
       const age_s = (Date.now() - vehicle.taken) / 1000;
       const isOwn = vehicle.id === `${status.robot}`;
@@ -112,6 +114,7 @@ class Room {
       this.landmarks && counted(this.landmarks.count, "landmark"),
       counted(vehicles.length, "vehicle"),
       away && `${away} out of reach`,
+      "only what it has heard of",
     ]
       .filter(Boolean)
       .join(" · ");
@@ -184,6 +187,12 @@ async function call(name, patienceMs = 120000) {
   }
   if (!answer.ok) throw new Error(body.error, { cause: answer.status });
   return body;
+}
+
+/** A status has the age of the newest measurement, which may be a survey that came long after the pose. */
+async function ownVehicle({ robot, acknowledged, own_age_s }) {
+  const [pose, [newest]] = await Promise.all([call("pose"), call(`measurements?from=${acknowledged}&limit=1`)]);
+  return vehicleOf({ ...pose, robot, age_s: own_age_s + Math.max(newest.t - pose.t, 0) });
 }
 
 function vehicleOf(pose) {

@@ -5,6 +5,9 @@ const ROW = 20; // In a larger fleet, each row of so many is headed by its first
 const MOST_REASONS = 8;
 const STOPPED = ["down", "paused", "starting"];
 const isBehind = ({ state }) => !["settled", "catching_up", "unasked"].includes(state);
+const BEHIND_S = 30;
+/** Its last solve is that far behind, and only a fresh one can show whether it still is. */
+const mayBeBehind = ({ state, lag_s }) => state === "catching_up" && lag_s > BEHIND_S;
 
 /** The control room is C, and the relays are R1, R2 and so on. */
 function shortName(robot) {
@@ -65,7 +68,7 @@ class Roster {
           element(
             "li",
             { className: state },
-            ...named.map((robot) => this.button(robot, robot)),
+            ...named.map((robot) => this.button(robot, shortName(robot))),
             element("span"),
           ),
         ),
@@ -73,7 +76,7 @@ class Roster {
     list.dataset.listed = listed;
     rows.forEach(({ text }, n) => (list.children[n].lastChild.textContent = text));
     const unlisted = reasons.slice(MOST_REASONS).flat().length;
-    const nobody = standings.some(({ state }) => state === "unasked") ? "Asking." : "Nobody.";
+    const nobody = standings.some((x) => x.state === "unasked" || mayBeBehind(x)) ? "Asking." : "Nobody.";
     byId("unlisted").textContent = !behind.length ? nobody : unlisted ? `And ${unlisted} more.` : "";
   }
 }
