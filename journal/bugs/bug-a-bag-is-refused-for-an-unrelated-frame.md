@@ -6,6 +6,6 @@
 
 **Cause.** `_body_of` in `formats/bags/drive.py` asks whether the frame of the tags and the disputed frame are in line. That also holds if the disputed frame hangs under the frame of the tags, where it has no bearing on them.
 
-**Fix.** None yet.
+**Fix.** Only a frame over the tags' own counts.
 
 **Test.** `tests/formats/test_sound_bags_with_busy_trees.py::test_a_dock_with_two_parents_costs_no_tags`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_steadier` in `formats/bags/drive.py` takes the reading in which tags jump least in the frame of the odometry. A jump across a whole lap counts as much as one between two pictures, so the sign of the drift decides.
 
-**Fix.** None yet.
+**Fix.** Only jumps across the change, between sightings within 10 s, decide. With none, the bag is refused as ambiguous.
 
 **Test.** `tests/formats/test_sound_bags_with_busy_trees.py::test_a_corrected_mount_is_no_move_though_odometry_drifts`.

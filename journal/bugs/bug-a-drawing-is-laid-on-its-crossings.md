@@ -6,6 +6,6 @@
 
 **Cause.** `_shift_onto` in `world/datum_shifts.py` takes whichever shift lays vertices on the most marks, however long it is. A crossing is a mark but no vertex, so a shift that lays faces on crossings can beat the true one. One junction can also be three or four of the marks.
 
-**Fix.** None yet.
+**Fix.** Each end counts once, and a shift is 10 m at most. It must fit every end that any rival fits, and no longer just the most.
 
 **Test.** `test_a_grid_of_tunnels_on_another_datum_stays_in_place` and `test_a_redrawn_branch_on_another_datum_moves_no_walls`, in `tests/clearance/test_crossings_and_bays.py`.

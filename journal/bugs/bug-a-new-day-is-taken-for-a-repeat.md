@@ -6,6 +6,6 @@
 
 **Cause.** `_Gait` in `fleet/folders/likeness.py` assumes that noise decides which values rise. With one noisy axis, the gaits just alternate once equal neighbours are dropped, so the windows round any halt agree. With long steps, the route decides the gait. No values are compared after a match.
 
-**Fix.** None yet.
+**Fix.** Gaits are deleted. Steps are hashed to a millimetre, and a match is checked value by value.
 
 **Test.** `test_a_vehicle_on_rails_may_halt_every_day` and `test_a_robot_may_halt_at_the_same_stations_every_day`, in `tests/fleet/test_like_days.py`.

@@ -4,10 +4,9 @@
 
 **Cause.** A repeat was known only by the hashes of exact values.
 
-**Fix.** Each step also gives a *gait*: its length in decimetres, and which of its values are above the last step's. Rounding rarely changes that, and noise decides it.
+**Fix.** The steps are also hashed to a millimetre. A window that matches counts only if its first step really is the other's, rounded. An overlap of a few dozen steps can still pass.
 
-**A wrong guess.** The first version used the windows of exact values: 16 of eight steps. A gait has under a bit for each noisy axis, so by arithmetic two
-honest days of a large fleet would have agreed by chance. It now takes about 50 gaits, and equal ones in a row count as one, since steady driving is the same every day.
-A shorter overlap that was rounded again still passes.
+**A wrong guess.** The first fix hashed a *gait*: which of a step's values are above the last step's. Rounding rarely changes that, and by arithmetic 50 gaits could not agree by chance.
+A tester at once had true days refused. With noise on one axis a gait just alternates, and on a fixed route the driving decides it. Nothing had compared the values themselves.
 
 **Test.** `test_a_day_that_was_rounded_again_is_not_taken_for_a_further_shift`.

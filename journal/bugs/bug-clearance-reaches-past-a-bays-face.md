@@ -6,6 +6,6 @@
 
 **Cause.** `_far_walls` in `world/slabs.py` opens the far wall along the whole reach of any arm that goes through it, however short that arm is. The corner of the heading is then floor within that strip.
 
-**Fix.** None yet.
+**Fix.** The strip ends a metre along that arm, whose own slabs give the rest.
 
 **Test.** `tests/clearance/test_crossings_and_bays.py::test_a_slant_heading_gives_no_room_behind_the_face_of_a_bay`.

@@ -8,7 +8,7 @@ from driftmap.formats import open_source
 from driftmap.formats.recording import datum_of
 from tests.clearance.mines import write
 from tests.clearance.test_routes import clear, tags
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 GDA94, WGS84, PORTAL = "EPSG:28351", "OGC:CRS84", np.array([356000.0, 6594000.0])
 GRID = [[[0, y], [70, y]] for y in (0, 20, 40)] + [[[x, -10], [x, 60]] for x in (10, 30, 50)]
@@ -32,20 +32,20 @@ def room_m(route, first, later, crs, folder):
     return clear(PORTAL + route, walls, tags(list(shift.truth().landmarks.values()), 0.0)).least_m
 
 
-@open_bug_with_control("rock is clear", "The faces of a drawing on another datum are laid on the crossings.")
+@with_control
 def test_a_grid_of_tunnels_on_another_datum_stays_in_place(trigger, tmp_path):
     found_m = room_m([[10, 0], [10, -13]], GRID, GRID, WGS84 if trigger else GDA94, tmp_path)
     assert found_m < 0, "rock is clear"
 
 
-@open_bug_with_control("rock is clear", "One junction counts as three ends, and outvotes the portal.")
+@with_control
 def test_a_redrawn_branch_on_another_datum_moves_no_walls(trigger, tmp_path):
     first, later = [[[0, 0], [60, 0]], [[25, 0], [25, 30]]], [[[0, 0], [64, 0]], [[26, 0], [26, 30]]]
     found_m = room_m([[23.2, 6], [23.2, 9]], first, later, WGS84 if trigger else GDA94, tmp_path)
     assert found_m < 0, "rock is clear"
 
 
-@open_bug_with_control("rock is clear", "A short bay opens an endless strip in the far wall.")
+@with_control
 def test_a_slant_heading_gives_no_room_behind_the_face_of_a_bay(trigger, tmp_path):
     lines = [([[0, 0], [90, 0]], 4), ([[30, 0], [32.12, -2.12]], 3), *[([[30, 0], [56, 15]], 10)] * trigger]
     walls = Walls.read(write(tmp_path / "mine.geojson", [(np.array(x), width_m) for x, width_m in lines]))

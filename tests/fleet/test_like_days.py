@@ -5,7 +5,7 @@ import pytest
 
 from driftmap import InputError
 from tests.fleet.days import drive, record, work
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
 def log_of(steps):
@@ -25,7 +25,7 @@ def require_taken(days, folder):
             pytest.fail(f"a new day is refused: {error}")
 
 
-@open_bug_with_control("a new day is refused: robot 0 took in", "With one noisy axis, gaits just alternate.")
+@with_control
 def test_a_vehicle_on_rails_may_halt_every_day(trigger, tmp_path):
     def day(seed):
         rng = np.random.default_rng(seed)
@@ -36,7 +36,7 @@ def test_a_vehicle_on_rails_may_halt_every_day(trigger, tmp_path):
     require_taken(map(day, range(5)), tmp_path)
 
 
-@open_bug_with_control("a new day is refused: robot 0 took in", "The route decides the gait of long steps.")
+@with_control
 def test_a_robot_may_halt_at_the_same_stations_every_day(trigger, tmp_path):
     def day(seed):
         route = np.random.default_rng(7 if trigger else 7 + seed)

@@ -8,10 +8,10 @@ from driftmap.formats import open_source
 from driftmap.model.measurements import Odometry, Sighting
 from tests.formats.bag_writer import SPACE, Drive, Message, pose, write_bag
 from tests.formats.test_bag_mounts_and_copies import misses_m
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("a sound bag is refused", "A frame under the camera is taken for a rival camera.")
+@with_control
 def test_a_dock_with_two_parents_costs_no_tags(trigger, tmp_path):
     drive = Drive(0)
     messages = [
@@ -27,7 +27,7 @@ def test_a_dock_with_two_parents_costs_no_tags(trigger, tmp_path):
         pytest.fail(f"a sound bag is refused: {error}")
 
 
-@open_bug_with_control("the wrong mount is used", "The drift of a lap passes for a move of the camera.")
+@with_control
 def test_a_corrected_mount_is_no_move_though_odometry_drifts(trigger, tmp_path):
     def arc(t, rate=0.1):
         return pose(np.sin(rate * t) / rate, (1 - np.cos(rate * t)) / rate, yaw=rate * t)

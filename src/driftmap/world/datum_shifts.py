@@ -15,7 +15,7 @@ from driftmap.model.errors import InputError
 from driftmap.world.grid import Grid
 
 _SAME_END_M = 0.15  # Degrees with six decimals round by less.
-_SHIFTS_TRIED = 32  # From each end of a tunnel, to so many of the nearest vertices.
+_LONGEST_SHIFT_M = 10.0  # The ways between two datums differ by less.
 
 
 class Sheet(NamedTuple):
@@ -34,15 +34,22 @@ class Sheet(NamedTuple):
 
 
 def _shift_onto(marks: Floats, plan: Floats) -> Floats:
-    """What lays vertices on most ends of the fleet's tunnels. One end is enough only if it needs no shift."""
-    vertices = KDTree(plan)
-    nearest = vertices.query(marks, range(1, min(_SHIFTS_TRIED, len(plan)) + 1))[1]
-    shifts = np.vstack([np.zeros(2), *(marks[:, None] - plan[nearest])])
+    """What lays vertices on the ends of the map's tunnels.
+
+    A shift must fit two ends, and every end that fits with no shift or with another that fits two. So neither
+    faces that have advanced alike, nor a regular pattern of pillars, can pass for one.
+    """
+    vertices, marks = KDTree(plan), np.unique(marks, axis=0)
+    near = vertices.query_ball_point(marks, _LONGEST_SHIFT_M)
+    shifts = np.vstack([np.zeros(2), *(mark - plan[rows] for mark, rows in zip(marks, near, strict=True))])
     shifts = shifts[np.argsort(np.linalg.norm(shifts, axis=1))]
-    confirmed = (vertices.query(marks - shifts[:, None])[0] <= _SAME_END_M).sum(axis=1) - shifts.any(axis=1)
-    if not confirmed.max():
-        raise InputError(
-            "the drawing is on another datum than the fleet's, and no two ends of its tunnels show by how "
-            "much that has moved it; save it in the coordinate system of the fleet's drawing"
-        )
-    return shifts[confirmed.argmax()]
+    fits = vertices.query(marks - shifts[:, None])[0] <= _SAME_END_M
+    wanted = fits[0] | fits[fits.sum(axis=1) > 1].any(axis=0)
+    if wanted.any() and (is_whole := fits[:, wanted].all(axis=1)).any():
+        return shifts[is_whole.argmax()]
+    if fits[0].any():
+        return shifts[0]
+    raise InputError(
+        "the drawing is on another datum than the fleet's, and the ends of its tunnels don't show by how "
+        "much that has moved it; save it in the coordinate system of the fleet's drawing"
+    )

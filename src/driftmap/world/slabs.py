@@ -207,8 +207,8 @@ def _far_walls(arms: _Arms) -> Iterator[tuple[Floats, _FarWall]]:
         half_m = halves_m[narrow] if passes else halves_m[cosines[wide] < _SAME_WAY].max()
         reach_m = _CORNER_HALVES * halves_m[wide]
         rock = _beyond(root[:2] + half_m * outward, outward, reach_m)
-        for arm in np.flatnonzero(arms.ways @ outward > 0):  # These have been driven through that wall.
-            line = shapely.LineString(arms.roots[arm, :2] + np.outer([-reach_m, reach_m], arms.ways[arm]))
+        for arm in np.flatnonzero(arms.ways @ outward > 0):  # These carry a tunnel on through that wall.
+            line = shapely.LineString(arms.roots[arm, :2] + np.outer([-reach_m, SNAP_M], arms.ways[arm]))
             rock -= line.buffer(halves_m[arm] + SEAM_M, cap_style="flat")
         if half_m < halves_m[wide]:
             yield arms.ways[wide], _FarWall(root, outward, half_m, reach_m, rock)

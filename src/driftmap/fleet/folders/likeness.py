@@ -7,12 +7,12 @@ import copy
 import math
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
 
-from driftmap.model.arrays import Bools, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import (
     Closure,
     Measurement,
@@ -28,9 +28,10 @@ from driftmap.model.measurements import (
 SAME_PLACE_M, SAME_PLACE_SIGMAS = 1.0, 6.0
 LEAST_COMPARED = 3  # With fewer, a wrong survey or a moved tag would pass for another mine.
 # A repeat is so many windows of values that each log has just once, and that lie the same way in both. Single
-# values agree by chance, and count only at a seam or in a row that beats `_CHANCE`. Those of 32 are for
-# readings too coarse to differ in eight, and those of 36 for gaits.
-_LEAST_BY_WINDOW = {1: math.inf, 8: 16, 32: 100, 36: 16}
+# values agree by chance, and count only at a seam or in a row that beats `_CHANCE`. The longest is for
+# readings too coarse to differ in eight.
+_LEAST_BY_WINDOW = {1: math.inf, 8: 16, 32: 100}
+_PLACES = range(3, 8)
 _CHANCE = 1e-6
 _SAMPLED, _AT_ENDS = 10_000, 1_000  # Of a long stream's windows, about so many are kept, and so many more.
 _FAR_POSE = 2**62  # A false closure may name any id at all, and must leave room for the true ones.
@@ -39,19 +40,11 @@ _MIX = np.uint64(0x9E3779B97F4A7C15)
 _Reading = tuple[list[float], float]  # A place or a distance, and its sigma.
 
 
-class _Gait(NamedTuple):
-    """What is left of a step when a file is saved with fewer digits. Noise decides which values rise."""
-
-    decimetres: int
-    rises: tuple[bool, ...]
-
-    @classmethod
-    def of(cls, step: Odometry, before: Odometry) -> "_Gait":
-        rises = tuple(now > then for now, then in zip(step.value[:6], before.value, strict=False))
-        return cls(round(10 * abs(step.value[0])), rises)
+class _Rounded:
+    """Stands for the steps to a millimetre, which is what is left if a file is saved with fewer digits."""
 
 
-_WINDOWS_OF: dict[type, Iterable[int]] = {PosePrior: (8, 32), Noisy: (1,), _Gait: (36,)}
+_WINDOWS_OF: dict[type, Iterable[int]] = {PosePrior: (8, 32), Noisy: (1,), _Rounded: (8,)}
 
 
 class _Stream(NamedTuple):
@@ -60,6 +53,7 @@ class _Stream(NamedTuple):
     hashes: Ints
     places: Ints
     seqs: Ints
+    steps: Floats  # For `_Rounded`, the first of each window as it was stated. Otherwise it has no columns.
     length: int
 
     def thinned(self) -> "_Stream":
@@ -68,7 +62,7 @@ class _Stream(NamedTuple):
             (2**64 - 1) * min(_SAMPLED, self.length) // self.length
         )
         kept = drawn | (self.places < _AT_ENDS) | (self.places >= self.length - _AT_ENDS)
-        return _Stream(self.hashes[kept], self.places[kept], self.seqs[kept], self.length)
+        return _Stream(self.hashes[kept], self.places[kept], self.seqs[kept], self.steps[kept], self.length)
 
 
 class Likeness:
@@ -85,7 +79,7 @@ class Likeness:
             defaultdict[type, array](lambda: array("q")),
         )
         seen: Sighting | None = None
-        stepped: Odometry | None = None
+        steps = array("f")  # Each one ahead, to the left and round the vertical.
         for item in log:
             if not isinstance(item, Noisy):
                 continue
@@ -98,11 +92,10 @@ class Likeness:
             for kind in [PosePrior] if isinstance(item, PosePrior) else [type(item), Noisy]:
                 hashes[kind].append(hash(tuple(item.value)))
                 seqs[kind].append(item.seq)
-            if isinstance(item, Odometry):
-                gait, stepped = hash(_Gait.of(item, stepped or item)), item
-                if gait not in hashes[_Gait][-1:]:  # Steady driving is the same every day.
-                    hashes[_Gait].append(gait)
-                    seqs[_Gait].append(item.seq)
+            if isinstance(item, Odometry) and len(item.value) > 2:
+                steps.extend(step := [*item.value[:2], item.value[2 if len(item.value) == 3 else -2]])
+                hashes[_Rounded].append(hash(tuple(round(value, _PLACES[0]) for value in step)))
+                seqs[_Rounded].append(item.seq)
             elif isinstance(item, Sighting):
                 if seen and seen.pose == item.pose and seen.landmark != item.landmark:
                     self._note_span(seen, item)
@@ -110,9 +103,11 @@ class Likeness:
             elif isinstance(item, Closure | PeerSighting) and item.peer_pose < _FAR_POSE:
                 self.named[item.peer] = max(self.named.get(item.peer, 0), item.peer_pose + 1)
         self.streams = {
-            (kind, window): _stream_of(np.array(hashes[kind]), np.array(seqs[kind]), window)
+            (kind, window): _stream_of(
+                np.array(hashes[kind]), np.array(seqs[kind]), window, steps if kind is _Rounded else ()
+            )
             for kind in hashes
-            for window in _WINDOWS_OF.get(kind, (1, 8, 32))
+            for window in _WINDOWS_OF.get(kind, _LEAST_BY_WINDOW)
             if len(hashes[kind]) >= window
         }
 
@@ -153,13 +148,15 @@ def _place_of(sighting: Sighting) -> _Reading:
     return place[: len(sigmas)], sigmas[0] + abs(range_m) * max(sigmas[1:])
 
 
-def _stream_of(hashes: Ints, seqs: Ints, window: int) -> _Stream:
+def _stream_of(hashes: Ints, seqs: Ints, window: int, steps: Sequence[float]) -> _Stream:
     length, mixed = len(hashes) - window + 1, np.zeros(len(hashes) - window + 1, np.uint64)
     for shift in range(window):
         mixed = (mixed + hashes[shift : shift + length].view(np.uint64)) * _MIX
     _, places, counts = np.unique(mixed, return_index=True, return_counts=True)
     places = np.sort(places[counts == 1])
-    return _Stream(mixed[places].view(np.int64), places, seqs[places], length)
+    return _Stream(
+        mixed[places].view(np.int64), places, seqs[places], np.reshape(steps, (len(seqs), -1))[places], length
+    )
 
 
 def moved_tags(old: Iterable[Likeness], new: Iterable[Likeness]) -> str:
@@ -192,19 +189,22 @@ def repeat_in(old: Mapping[int, Likeness], new: Mapping[int, Likeness]) -> tuple
         if not before:
             continue
         owners = np.repeat(list(before), [len(stream.hashes) for stream in before.values()])
-        hashes, places, seqs = (np.concatenate([each[part] for each in before.values()]) for part in range(3))
+        hashes, places, seqs, steps = (
+            np.concatenate([each[part] for each in before.values()]) for part in range(4)
+        )
         hashes, rows = np.unique(hashes, return_index=True)
         for robot, each in new.items():
             if not (stream := each.streams.get((kind, window))) or not len(hashes):
                 continue
             at = np.minimum(np.searchsorted(hashes, stream.hashes), len(hashes) - 1)
             shared = hashes[at] == stream.hashes
+            shared[shared] = _differ_by_rounding(steps[rows[at[shared]]], stream.steps[shared])
             found = rows[at[shared]]
             lags = np.column_stack([owners[found], places[found] - stream.places[shared]])
-            if window == 1 and (steps := each.streams.get((Odometry, 1))):
+            if window == 1 and (driven := each.streams.get((Odometry, 1))):
                 row = _unlikely_row(shared, lags)
                 # The sightings of one scan agree together if the place is the same, as at a dock.
-                if np.isin(stream.seqs[shared][row], steps.seqs).any():
+                if np.isin(stream.seqs[shared][row], driven.seqs).any():
                     return int(owners[found[row.start]]), int(seqs[found[row.start]])
             runs, firsts, counts = np.unique(lags, axis=0, return_index=True, return_counts=True)
             for (owner, lag), first, count in zip(runs.tolist(), firsts, counts, strict=True):
@@ -214,6 +214,14 @@ def repeat_in(old: Mapping[int, Likeness], new: Mapping[int, Likeness]) -> tuple
                 if is_seam or count >= _LEAST_BY_WINDOW[window]:
                     return owner, int(seqs[found[first]])
     return None
+
+
+def _differ_by_rounding(one: Floats, other: Floats) -> Bools:
+    """For each row: whether all its values agree to five digits, or either is the other with fewer places."""
+    agree = np.isclose(one, other, rtol=1e-5, atol=0)
+    for places in _PLACES:
+        agree |= np.isclose(one.round(places), other, 1e-6, 0) | np.isclose(other.round(places), one, 1e-6, 0)
+    return np.asarray(agree.all(axis=1))
 
 
 def _unlikely_row(shared: Bools, lags: Ints) -> slice:

@@ -6,7 +6,7 @@ from itertools import product
 import numpy as np
 
 from driftmap.formats.bags.frames import Body
-from driftmap.formats.bags.messages import Contents
+from driftmap.formats.bags.messages import TIME, Contents
 from driftmap.formats.bags.namespaces import of_one_robot
 from driftmap.formats.bags.odometry import Stretch, find_odometry, is_variance, stretches_of
 from driftmap.formats.bags.settings import SPACE, Note, Settings
@@ -15,6 +15,7 @@ from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
 _LEAST_SIGMA_M = 0.02  # A camera repeats some of its error, which no scatter shows.
+_UNDRIFTED_S = 10.0  # Over longer, the odometry's drift may pass for a move of the sensor.
 _MEDIAN_OF_NORMAL = 0.6745
 _Z_DOWN, _OPTICAL = np.array([0, 0, 0, 1.0, 0, 0, 0]), np.array([0, 0, 0, -0.5, 0.5, -0.5, 0.5])
 # By a word in its name, a frame's pose in one whose x is ahead and whose z is up.
@@ -88,19 +89,21 @@ def _axes_of(frame: str) -> Floats | None:
 def _steadier(as_corrected: list[Seen], as_moved: list[Seen], frames: str) -> list[Seen]:
     """A new static transform corrects the old, or follows a real move. Only one of those keeps tags still."""
     pairs = ((a, b) for a in as_corrected for b in as_moved if (a.stream, a.stretch) == (b.stream, b.stretch))
-    apart_m = [np.linalg.norm(a.points - b.points, axis=1) for a, b in pairs]
-    if not (disputed := [each for each in apart_m if each.max() > _LEAST_SIGMA_M]):
+    they_differ, jumps_m = False, []
+    for pair in pairs:
+        apart_m = np.linalg.norm(pair[0].points - pair[1].points, axis=1)
+        they_differ |= apart_m.max() > _LEAST_SIGMA_M
+        across = np.diff(apart_m > 1e-9) & (np.diff(pair[0].rows[:, TIME]) <= _UNDRIFTED_S)
+        jumps_m.append([np.linalg.norm(np.diff(seen.points, axis=0)[across], axis=1) for seen in pair])
+    if not they_differ:
         return as_corrected
-    if all(each.min() > 1e-9 for each in disputed):
+    if_corrected_m, if_moved_m = np.hstack(jumps_m)
+    if not len(if_moved_m):
         raise InputError(
-            f"/tf_static gives {frames} another pose during the drive, and no tag is seen before and after. "
-            "If the first pose was wrong, set sensor_offset. If the sensor was moved, cut the bag there"
+            f"/tf_static gives {frames} another pose during the drive, and no tag is seen just before and "
+            "after. If the first pose was wrong, set sensor_offset. If the sensor was moved, cut the bag"
         )
-    return min(as_corrected, as_moved, key=_jumpiness)
-
-
-def _jumpiness(sightings: list[Seen]) -> float:
-    return sum(np.square(np.diff(seen.points, axis=0)).sum() for seen in sightings)
+    return as_moved if if_moved_m.sum() < if_corrected_m.sum() else as_corrected
 
 
 def _body_of(contents: Contents, base: str, fixed: str, settings: Settings) -> Body:
@@ -109,7 +112,7 @@ def _body_of(contents: Contents, base: str, fixed: str, settings: Settings) -> B
     own = {stream: rows for stream, rows in contents.transforms.items() if stream not in rivals}
     body = Body(own, base, fixed, settings.odom_frame)
     for rival, seen in product(rivals, contents.detections):
-        if seen.child and (seen.parent == rival.child or body.are_in_line(seen.parent, rival.child)):
+        if seen.child and (seen.parent == rival.child or body.hangs_under(seen.parent, rival.child)):
             raise InputError(
                 f"{rival.parent} has a frame {rival.child} too, so the tags on {seen.topic} may be either "
                 "robot's; set tags to the list that this robot's detector publishes"

@@ -71,9 +71,11 @@ class Body:
             if x.child in own and self.is_elsewhere(x.parent) and not self.is_fixed(x.parent)
         }
 
+    def hangs_under(self, frame: str, other: str) -> bool:
+        return other in self._ancestry(frame)[1:]
+
     def are_in_line(self, one: str, other: str) -> bool:
-        """Whether either of two frames hangs under the other."""
-        return one in self._ancestry(other)[1:] or other in self._ancestry(one)[1:]
+        return self.hangs_under(one, other) or self.hangs_under(other, one)
 
     def is_elsewhere(self, frame: str) -> bool:
         """Whether the tree puts that frame in the world or on another robot."""
