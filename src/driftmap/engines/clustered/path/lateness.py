@@ -15,7 +15,7 @@ class Lateness:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._newest = store.blocks[-1].last if store.blocks else -1  # A pose id.
-        self.own: Late | None = None  # Of this life.
+        self.own: tuple[Late, ...] = ()  # Of this life.
         self.stated: Sequence[Late] = ()  # By any life of the robot's.
 
     def note(self, batch: Sequence[Measurement]) -> None:
@@ -25,7 +25,13 @@ class Lateness:
                 self._newest = max(self._newest, m.to)
             elif isinstance(m, Sighting | Tilt) and m.pose < self._newest:
                 poses = self._store.number_from(self._newest) - self._store.number_from(m.pose)
-                self.own = Late(m.seq, max(poses, self.own.poses if self.own else 0))
+                self._add(m.seq, poses)
+
+    def _add(self, seq: int, poses: int) -> None:
+        """Those up to the same power of two share one entry, so that there are few."""
+        later = [late for late in self.own if late.poses.bit_length() > poses.bit_length()]
+        alike = [late.poses for late in self.own[len(later) :]]
+        self.own = *later, Late(seq, max([poses, *alike]))
 
     def after(self, seq: int) -> int:
         """By at most how many poses any reading after that one was late."""
