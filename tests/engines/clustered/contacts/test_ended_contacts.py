@@ -12,7 +12,6 @@ FIRST_PIN = open_bug(r"at 1\d.\d+ s, it is \d\d mm off", "see journal/bugs/bug-o
 STALE_FORCE = open_bug(
     r"at 5\d.\d+ s, it is \d\d mm off", "a sum brings closures' forces before any pin has them"
 )
-STALE_PIN = open_bug(r"at 31.\d+ s, it is \d\d mm off", "see journal/nothing-leaves-the-belief.md")
 TRIALS = [
     Trial("sparse", "live", 1),
     Trial("bare", "lossy", 1),
@@ -24,7 +23,7 @@ TRIALS = [
     pytest.param(Trial("halting", "gaps", 13), marks=FIRST_PIN),
     pytest.param(Trial("recut", "live", 102), marks=STALE_FORCE),
     Trial("sparse", "live", 105),
-    pytest.param(Trial("stragglers", "live", 206), marks=STALE_PIN),
+    Trial("stragglers", "live", 206),
 ]
 
 

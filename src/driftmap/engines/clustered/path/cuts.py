@@ -8,7 +8,7 @@ from driftmap.engines.clustered.path.candidate import MOST_LANDMARKS, is_lost
 from driftmap.engines.clustered.path.issued import Issued, among
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import FEW_SIGHTINGS
-from driftmap.model.ranges import within
+from driftmap.model.ranges import merged, within
 
 # Where a piece ends depends on the log alone, unless measurements pause. So a life that issues a path again
 # cuts it as the last one did, and a belief can take up the second telling where the first one ends.
@@ -51,6 +51,20 @@ def natural_end(chain: Chain, issued: Issued, is_summed: bool) -> int:
         allowed = min(int(arrivals.searchsorted(_FIRST_LOOK)) + _MOST_NEW_LANDMARKS, MOST_LANDMARKS)
         end = min([end, *(arrivals[allowed : allowed + 1] - 1).tolist()])
     return max(end, 0)
+
+
+def at_an_end_pin(store: Store, issued: Issued, first: int, last: int) -> tuple[int, bool]:
+    """Whether late readings from those summed poses bear on a pin at an end of summed path; and up to where.
+
+    A prior or raw path hangs from such a pin. A term could get to a robot without the pin's new conditional,
+    and all of that would then be turned. A record and its own pin wait for each other.
+    """
+    chain = store.chain(first, last)
+    if not (issued.has(chain.steps.seqs).all() and issued.has(store.steps_around(first)[:1]).all()):
+        return last, False
+    windows = [basis[:2] for pin, basis in issued.conditionals.items() if pin in basis[:2]]
+    bears = within(merged(np.array(windows, dtype=np.int64).reshape(-1, 2)), chain.poses)
+    return first + int(np.append(bears == bears[0], False).argmin()) - 1, bool(bears[0])
 
 
 def before_arrivals(chain: Chain) -> int:
