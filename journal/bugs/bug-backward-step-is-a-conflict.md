@@ -9,4 +9,7 @@ In other runs, backward steps of a robot that was parked or braking became confl
 **Cause.** By reading, `Store._place` keeps a backward step off the path, so it is shared as a doubtful step. `unchecked_steps` then suspects it if it outruns the path beside it.
 Its exception for a first step looks only at the step's `from`, which here is the second pose.
 
-**Open.** `test_a_step_that_is_posted_backwards_widens_nothing` in `tests/verdicts/test_late_and_odd_posts.py` is an expected failure.
+**Fix.** A step between the newest pose and a new one is part of the path, whichever way it is posted. `Steps.build` inverts its value and carries its noise over by the adjoint, which leaves its cost exactly the same.
+It is then screened and summed like any other. Steps that an earlier release shared as doubtful stay so. Nine such disks, started as they were, with lost notes or wiped, all settled within 0.2 mm of the batch.
+
+**Tests.** `test_a_step_that_is_posted_backwards_widens_nothing`, and `tests/engines/clustered/fleet/test_forms_of_odometry.py`.

@@ -1,11 +1,12 @@
 """Logs that a recorded run under faults showed to be answered wrongly."""
 
 import numpy as np
+import pytest
 
 from tests.engines.clustered.fleet.table import Table
 from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise, go, stop
-from tests.verdicts.told import TOO_WIDE, Told, played
+from tests.verdicts.told import Told, played
 
 OFF_THE_BATCH = "a pose is off the batch"
 
@@ -56,7 +57,7 @@ def test_tags_cover_a_late_camera_whose_prior_was_taken_in_motion(trigger):
     told.require_covered()
 
 
-@open_bug_with_control(TOO_WIDE, "a backward step is in doubt, and has no pace beside it to agree with")
+@pytest.mark.parametrize("trigger", [True, False])
 def test_a_step_that_is_posted_backwards_widens_nothing(trigger):
     mine = Mine(1, 60).hang_tags()
     mine.drive(0, [cruise(25, 2)], Camera(chance=0.5), hz=10)

@@ -58,6 +58,27 @@ class _Table:
 class Steps(_Table):
     """Odometry. Row i leads from a chain's pose i to its pose i + 1."""
 
+    @classmethod
+    def build(cls, group: Group, steps: Sequence[Odometry]) -> "Steps":
+        """One that was posted from the later pose is turned round, which leaves its cost the same."""
+        moves = group.normalised(_table([m.value for m in steps], group.size))
+        roots = noise_roots(steps, group.dof)
+        if backward := [at for at, m in enumerate(steps) if m.to < m.from_]:
+            moves[backward] = group.inverse(moves[backward])
+            roots[backward] = _triangular(roots[backward], group.adjoint(moves[backward]))
+        return cls(np.array([m.seq for m in steps], dtype=np.int64), moves, roots)
+
+
+def _triangular(roots: Floats, carries: Floats) -> Floats:
+    """Of their products. Rounding could leave nothing of an unmeasured axis, so each keeps its least."""
+    upper: Floats = np.linalg.qr(roots @ carries).R
+    diagonal = np.einsum("nii->ni", upper)
+    upper *= np.where(diagonal < 0, -1.0, 1.0)[..., None]
+    least = np.einsum("nii->ni", roots).min(axis=1) / np.linalg.norm(carries, axis=(1, 2))
+    is_drowned = diagonal < 1e-14 * np.abs(upper).max(axis=1)
+    diagonal[:] = np.where(is_drowned, least[:, None], diagonal)
+    return upper
+
 
 @dataclass(frozen=True, eq=False)
 class Sightings(_Table):
@@ -114,7 +135,6 @@ class Chain:
 
     @classmethod
     def build(cls, group: Group, first: int, steps: Sequence[Odometry], seen: Sequence[Sighting]) -> "Chain":
-        moves = group.normalised(_table([m.value for m in steps], group.size))
         sightings = Sightings(
             np.array([m.seq for m in seen], dtype=np.int64),
             _table([m.value for m in seen], group.dim),
@@ -126,8 +146,8 @@ class Chain:
         )
         return cls(
             group,
-            np.array([first, *(m.to for m in steps)], dtype=np.int64),
-            Steps(np.array([m.seq for m in steps], dtype=np.int64), moves, noise_roots(steps, group.dof)),
+            np.array([first, *(max(m.from_, m.to) for m in steps)], dtype=np.int64),
+            Steps.build(group, steps),
             sightings.in_order(),
         )
 

@@ -243,9 +243,9 @@ class Store:
             m = batch[at]
             if type(m) is Sighting and m.pose == pose:
                 sightings.append(m)
-            elif type(m) is Odometry and room and m.from_ == pose < m.to:
+            elif type(m) is Odometry and room and min(m.from_, m.to) == pose:
                 steps.append(m)
-                pose, room = m.to, room - 1
+                pose, room = max(m.from_, m.to), room - 1
             else:
                 break
         else:
@@ -262,7 +262,7 @@ class Store:
         self._introduce(min(m.from_, m.to) if isinstance(m, Odometry) else m.pose, changed)
         tail = self.blocks[-1]
         if isinstance(m, Odometry):
-            if not tail.last == m.from_ < m.to:
+            if min(m.from_, m.to) != tail.last:
                 self._introduce(max(m.from_, m.to), changed)
                 return False
             if tail.steps == BLOCK_STEPS:
