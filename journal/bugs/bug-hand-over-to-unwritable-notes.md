@@ -6,4 +6,6 @@ its archive can still be written. The shift begins, and there is room again, but
 **Cause.** `Muster.run` holds the shift back only if a status says that something cannot be written, and here none does. The forces are only in memory, and go when the meeting ends. This is what
 [an earlier fix](bug-hand-over-to-a-full-disk.md) left.
 
-**Open.** `test_no_shift_begins_before_the_forces_are_on_the_disk` shows it, as an expected failure.
+**Fix.** A robot whose notes are unwritten says `stalled`, as the manual says of a full disk, and so the meeting holds the shift back.
+
+**Test.** `test_no_shift_begins_before_the_forces_are_on_the_disk`.

@@ -5,4 +5,6 @@ though the manual says that a robot on a full disk starts and answers. If only w
 
 **Cause.** `SqliteDisk` first syncs what the last life wrote, and lets any error through. That sync matters only for what is beyond `log.mark`, since the rest was synced before it was acknowledged.
 
-**Open.** `test_a_robot_starts_though_a_sync_finds_no_room` shows it, as an expected failure.
+**Fix.** The failure counts only if the log goes beyond its mark. The robot then still does not start, with a clear message, since it would acknowledge what may not be on the disk.
+
+**Test.** `test_a_robot_starts_though_a_sync_finds_no_room`.

@@ -4,7 +4,7 @@ import msgspec
 
 from tests.engines.clustered.fleet.test_mishaps import located
 from tests.fleet.test_operator_mishaps import calm_status, closure, monday_apart, next_day
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 FULL_NOTES = """
 import runpy
@@ -19,7 +19,7 @@ runpy.run_module("driftmap", run_name="__main__")
 """
 
 
-@open_bug_with_control("its poses lack the forces", "bug-hand-over-to-unwritable-notes")
+@with_control
 def test_no_shift_begins_before_the_forces_are_on_the_disk(tmp_path, trigger):
     staying, retiring = (msgspec.to_builtins(located(400, robot, step_m=0.1)) for robot in (0, 1))
     monday_apart(tmp_path, staying, retiring + [closure(pose, 0) for pose in range(100, 380, 40)])

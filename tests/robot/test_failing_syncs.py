@@ -6,11 +6,9 @@ import os
 
 import pytest
 
-from tests.open_bugs import open_bug
 from tests.robot.test_sqlite_disk import crashed, restarted  # noqa: F401
 
 
-@open_bug("it does not start", "bug-no-start-if-a-sync-finds-no-room")
 def test_a_robot_starts_though_a_sync_finds_no_room(crashed, monkeypatch):  # noqa: F811
     def no_room(_):
         raise OSError(errno.ENOSPC, "No space left on device")
