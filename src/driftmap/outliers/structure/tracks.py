@@ -17,6 +17,7 @@ from driftmap.model.arrays import Bools, Ints
 from driftmap.outliers.structure import forest
 from driftmap.outliers.structure.conditionals import Hung
 from driftmap.outliers.structure.ends import Ends
+from driftmap.outliers.structure.trilateration import APART_M
 
 ASSOCIATION_SIGMA_M = 0.003  # A move of less than ten times this is never seen.
 
@@ -99,7 +100,8 @@ def tracks_of(
     orphans = singles[body[end_node[singles]] == NOWHERE]
     doubted = problem.of_kind(Kind.DOUBTFUL)[problem.end_claim[orphans]]
     is_late = np.isin(orphans, deposed) | _are_stood_for(ends, orphans)
-    order = doubted, is_late, ends.anchor[orphans] != 0, ends.sigma_m[orphans]
+    is_whole_survey = (ends.anchor[orphans] == 0) & (ends.sigma_m[orphans] < APART_M)
+    order = doubted, is_late, ~is_whole_survey, ends.sigma_m[orphans]
     leaders = orphans[forest.firsts(end_node[orphans], *order)]
     body[end_node[leaders]] = body[ends.anchor[leaders]]
     partner = np.where(partner == node[extra], landmark[extra], partner)

@@ -9,6 +9,7 @@ from driftmap.model.measurements import Odometry, Sighting
 from tests.engines.clustered.drives import chain_of, drive, tag_at
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.owner import with_prior
+from tests.verdicts.mines import Mine, go
 
 
 def misread(log, pose):
@@ -73,3 +74,13 @@ def test_a_rough_axis_of_odometry_hides_no_misreading():
     assert chain.sightings.seqs[misreads.misread(chain, misreads.Known())[0]].tolist() == [
         m.seq for m in false
     ]
+
+
+def test_nor_does_a_pose_that_it_leaves_loose_make_a_misreading_look_like_a_neighbour():
+    mine = Mine(4, 30, dim=3).hang_tags(5)
+    mine.drive(0, [go(30, 1.5)], hz=10)
+    for step in mine.of_kind("odometry"):
+        step["sigma"][0] = 1.0
+    for n, sighting in enumerate(false := mine.of_kind("sighting")[40:-40:11]):
+        sighting["landmark"] = 40 + n
+    assert misreads.misread(chain_of(3, mine.logs()[0][1:]), misreads.Known())[0].sum() == len(false)

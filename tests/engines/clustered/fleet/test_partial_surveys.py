@@ -6,6 +6,9 @@ import pytest
 from driftmap.model.measurements import PosePrior, Survey
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.open_bugs import open_bug
+from tests.verdicts.mines import Mine, go
+from tests.verdicts.told import REJECTED, played
 
 PORTAL = np.array([512_345.0, 7_012_345.0, -800.0])
 
@@ -46,3 +49,31 @@ def test_a_prior_with_no_heading_may_be_among_them():
     )
     table = surveyed({tag: [0.005, 0.005, 20.0] for tag in (0, 4, 7, 11)}, prior)
     assert not len(table.snapshot(0).evidence.rejected)
+
+
+def half_surveyed(seed, false_count):
+    """Five stations and five bench marks. Only lone sightings hold the tags at the ends of the drive."""
+    mine, rng = Mine(seed, 50, dim=3).hang_tags(4), np.random.default_rng([seed, 6])
+    mine.drive(0, [go(50, 2)], hz=5, prior=False)
+    tags, rough_m = rng.permutation(len(mine.tags))[:10].tolist(), [20.0, 1e4][rng.integers(2)]
+    for n, survey in enumerate(map(mine.survey, tags)):
+        is_rough = np.array([False, False, True]) ^ (n >= 5)
+        value = survey["value"] + mine.rng.normal(0, 20, 3) * is_rough
+        survey.update(value=value.tolist(), sigma=np.where(is_rough, rough_m, 0.005).tolist())
+    for survey in (mine.of_kind("survey")[n] for n in rng.permutation(10)[:false_count]):
+        survey.update(value=rng.normal(survey["value"], 2).tolist(), false=True)
+    return mine
+
+
+@pytest.mark.parametrize(
+    ("seed", "false_count"),
+    [
+        (12, 0),
+        (50, 1),
+        pytest.param(38, 1, marks=open_bug(REJECTED, "a second placing fits nearly as well, so all go")),
+    ],
+)
+def test_true_ones_are_kept_where_only_lone_sightings_hold_some_of_their_tags(seed, false_count):
+    told = played(half_surveyed(seed, false_count))
+    told.require_kept("survey")
+    told.require_covered()

@@ -148,8 +148,20 @@ def _beside(chain: Chain, hosts: Ints) -> Bools:
     for alike in batches(chain.tracks[at] * len(chain.landmarks) + hosts[at]):
         slopes, residuals = np.split(rows[alike].reshape(-1, dim + 1), [dim], axis=1)
         explained = slopes @ np.linalg.lstsq(slopes, residuals)[0]
-        out[at[alike]] = (explained**2).sum() > gate(dim, _BESIDE_ALARM)
+        if (explained**2).sum() > gate(dim, _BESIDE_ALARM):  # That takes the poses to be exact.
+            out[at[alike]] = _cost_of_renaming(chain, hosts, at[alike]) > gate(dim, _BESIDE_ALARM)
     return out
+
+
+def _cost_of_renaming(chain: Chain, hosts: Ints, rows: Ints) -> float:
+    """What it adds to the χ² if those sightings are of their host, where the poses can give way too."""
+    is_used, ids = hosts < 0, chain.sightings.landmarks.copy()
+    is_used[rows], ids[rows] = True, chain.landmarks[hosts[rows]]
+    renamed = replace(chain, sightings=replace(chain.sightings, landmarks=ids))
+    before, after = (
+        Fit.reckoned(x.keeping(is_used)).settled(pinned=True).last.misfit for x in (chain, renamed)
+    )
+    return after - before
 
 
 @kernel
