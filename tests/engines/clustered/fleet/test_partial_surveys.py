@@ -58,7 +58,7 @@ def half_surveyed(seed, false_count):
     tags, rough_m = rng.permutation(len(mine.tags))[:10].tolist(), [20.0, 1e4][rng.integers(2)]
     for n, survey in enumerate(map(mine.survey, tags)):
         is_rough = np.array([False, False, True]) ^ (n >= 5)
-        value = survey["value"] + mine.rng.normal(0, 20, 3) * is_rough
+        value = survey["value"] + rng.normal(0, 20, 3) * is_rough
         survey.update(value=value.tolist(), sigma=np.where(is_rough, rough_m, 0.005).tolist())
     for survey in (mine.of_kind("survey")[n] for n in rng.permutation(10)[:false_count]):
         survey.update(value=rng.normal(survey["value"], 2).tolist(), false=True)
