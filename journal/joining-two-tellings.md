@@ -16,7 +16,7 @@ I printed what each failing robot held just before and after. There were two kin
 | the same, with a cap of 10,000 measurements | Not built. A bulk post onto an empty disk looks just like a second life among strangers. Eight such robots would flood 1 MB, which takes 80 s, and raw records are never summed |
 | keepers hold those measurements, and flood them as receipts | Not built. It would be exact, but comes as late as any receipt, and a backlog's copies take a minute to hand out. It is what I would try for the closures that still stay out |
 | bar a new sum while it costs anything | Not built. It does nothing for a sum that was in use and has grown (130089, 130323), or for records |
-| **answer from a copy of what was held before** | All 8 fresh schedules pass, and 16 of the 18 frozen ones, one of them only with [another fix](bugs/bug-short-log-forgets-its-withdrawn-path.md) |
+| **answer from a copy of what was held before** | All 8 fresh schedules pass, and 15 of the 18 frozen ones, one of them only with [another fix](bugs/bug-short-log-forgets-its-withdrawn-path.md) |
 
 The copy is `belief/standby.py`. It knows nothing of sums or pins, so it serves every order of arrival. To a robot it is as if the news had come a little later.
 Steps go by the newest belief, so receipts are flooded as before, and no datagram changes.
@@ -26,7 +26,7 @@ That wake is set whether or not the copy is in use, since a query must not chang
 
 The copy would hide a fault of the choice itself. So the tests that end a contact after every datagram drop it before they look.
 
-**Cost.** Each solve makes shallow copies of the tables of sums and records. While the copy is in use a query solves twice, and peers' evidence is up to 30 s older, as its ages say.
+**Cost.** Each solve makes shallow copies of the tables of sums and records, which took 0.1 to 0.5% of the solves' time in two schedules. I did not measure 400 robots. While the copy is in use a query solves twice, and peers' evidence is up to 30 s older, as its ages say.
 
 **What is left.** The copy is not on the disk. If a contact ends between a sum and its receipts, the evidence goes at a restart, after 10,000 more measurements, or in the company of robots that have no receipt either.
 A copy with an outcast's evidence is never used, so a drive that is cast out still makes a dip.
@@ -56,3 +56,4 @@ A robot that has had one life keeps the three sigmas, since its exact pin is on 
 
 The bound in 110051 [was mistaken](bugs/bug-drag-of-a-whole-pin.md). Schedule 9920025 is still refused, with a bound of 7.9 mm for a real error of 4.8.
 In 47 two lives cut one raw piece at poses 2 and 5. No record has the path between those, so one closure stays out.
+In 90018 one life's raw piece spans the other's pins, which costs nine tight closures.
