@@ -37,6 +37,10 @@ The owner doesn't keep what its terms stated. It works that out again from its l
 Two wrong turns. We first published only if the unstated turn was twice the stated one, but a turn shortens a tunnel by its square, and we made that a quarter.
 And the estimate "at" an issued pose takes in its whole span, so the first hindsight saw almost nothing to mend.
 
+The first version had two bugs of its own. It looked back over the newest run alone, so the noise in a sound Monday's terms still counted beside Tuesday's bias: 5.3 sigma, and now 2.6.
+And a hindsight's rows belong to no author's sums, so they pushed on that author's unknown stretch, which nothing held. One drive of six inferred −68%, and was 8 sigma off with a sigma of 200 m.
+They now have no say in any stretch (`test_what_is_learnt_later_is_not_taken_for_a_stretch`).
+
 ## What a break forgets
 
 Starting afresh at every break would leave a robot whose odometry often drops out with no calibration. Pooling until a test shows a change lets a sound Monday hide Tuesday's bias.

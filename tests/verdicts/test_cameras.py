@@ -108,7 +108,7 @@ def test_a_wrong_tag_size_is_covered_on_a_robot_that_shares_little_ground(trigge
     played(mine, robot=1).require_covered()
 
 
-@open_bug_with_control(MISSED, "every sighting is taken to be independent, whatever the residuals show")
+@with_control
 def test_error_bars_allow_for_noise_that_lasts_from_look_to_look(trigger):
     mine, correlation = Mine(0, 40).hang_tags(), 0.9 if trigger else 0
     mine.drive(0, [cruise(40, 1)], Camera(roughness=0))

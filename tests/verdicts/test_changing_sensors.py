@@ -50,6 +50,13 @@ def test_new_tyres_get_a_calibration_of_their_own_and_cost_nothing_true(trigger)
         told.require_kept(kind)
 
 
+def test_what_is_learnt_later_is_not_taken_for_a_stretch():
+    mine = Mine(5, 300, bend=0).hang_tags(8)
+    for start_s, bias_deg_s in (0, 0), (150, 0.2):
+        mine.drive(0, [go(300, 3)], Wheels(bias_deg_s=bias_deg_s), hz=HZ, start_s=start_s)
+    played(mine).require_covered()
+
+
 def straight_shift(folder, seed, settings):
     """One generated vehicle drives for 200 s in a drawn tunnel of 330 m."""
     line = {"type": "LineString", "coordinates": [[0, 0], [330, 0]]}

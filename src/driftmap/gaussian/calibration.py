@@ -51,6 +51,7 @@ class Calibration(NamedTuple):
     share: float = 0.0
     since: int = 0  # The id of the first pose that it speaks for. Sensors may have changed at a break.
     jitter: int = 0  # With no tags to tell: the variance of the steps if their jitter is noise, or else nil.
+    lasting: int = 1  # The variance of the mean of many sightings of a tag, over the stated.
 
     @property
     def is_sure(self) -> bool:
@@ -62,7 +63,15 @@ class Calibration(NamedTuple):
 
     @property
     def is_sound(self) -> bool:
-        return self.variance == 1 and not self.share
+        return self.most_variance == 1 and not self.share
+
+    @property
+    def most_variance(self) -> float:
+        return max(self.variance, self.lasting)
+
+    def excess(self, whole: Floats, of_steps: Floats) -> Floats:
+        """What the noise that is not stated adds to a covariance, given the steps' part of that."""
+        return (self.variance - 1) * of_steps + (self.lasting - 1) * (whole - of_steps)
 
     def outdates(self, other: "Calibration") -> bool:
         """Whether it is news: it knows of a later change, or is better informed by more than rounding."""

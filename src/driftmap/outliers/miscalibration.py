@@ -156,6 +156,9 @@ class Miscalibration:
         for pair in (at, at), (0 * at, at), (at, 0 * at):
             information[pair] += weights
         scores[at] -= strains
+        if (later := _of_hindsights(solution, flaws[:, 0]) * self._used).any():
+            scores[::_KINDS] -= self._jacobian.T @ later @ moves[:, :-1:_KINDS]
+            scores[0] += lengths @ later
         self._seen = _Seen(information / noise, scores / noise, kinds, owned.is_sure or bool(stretched))
         if solution.calibrated is not None and not (self._noisy or self._excess.any() or stretched):
             moves[:, -1] = _moved_from(solution.calibrated, solution)
@@ -288,6 +291,14 @@ class Miscalibration:
         """Λ times each column."""
         offsets, used = offsets * self._used[:, None], self._used[:, None]
         return (self._upper @ offsets + self._upper.T @ offsets - self._diagonal[:, None] * offsets) * used
+
+
+def _of_hindsights(solution: Solution, bias: Floats) -> Floats:
+    """Their part of it, by coordinate. They don't say which sums they amend, so they must show no stretch."""
+    problem, lineariser = solution.problem, solution.lineariser
+    bias = bias * (tables.diagonal(problem.tables.upper) == 0)
+    merged = np.bincount(lineariser.row_of + 1, bias, len(lineariser.rows) + 1)[1:]
+    return np.append(np.zeros(problem.first_row), merged)
 
 
 def _lag_against_priors(solution: Solution, late: Stretch) -> Floats:
@@ -432,6 +443,7 @@ def unstated_noise(problem: Problem, is_jitter_noise: bool) -> dict[int, float]:
             if len(own.errors):
                 is_blind = own.yaw_sigma == variance == 1
                 variance = later[robot] = later.get(robot, 1.0) if is_blind else variance
+            variance = variance if claim.factor.shakes is None else own.most_variance
             if variance > 1:
                 found[n] = variance - 1
     return found

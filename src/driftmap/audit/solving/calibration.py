@@ -27,6 +27,7 @@ _SPREADS = 0.1, 0.35, 1.0  # Over those.
 _PRICE = 6.0  # In χ², of anything but a sound sensor.
 _RARER = 2.0  # Besides, for a camera's scale. A lone robot's log fits that just as well as its wheels'.
 _RULED_OUT = 12.0  # In χ², of the noise that the steps' jitter suggests.
+_ALIKE = 0.58  # So many residuals have the sign of the one before, at a correlation of a quarter.
 _CLOSED = 0.01  # Of the gaps' χ².
 _SAMPLES, _NOISES = 16, 64  # Of θ, and of noise that is not stated.
 _VARIANCES = 2.0 ** np.arange(12)  # Of the steps, over the stated.
@@ -37,7 +38,7 @@ _RIDGE = 1e-4  # It holds whatever a robot's own steps and sightings leave free.
 class Loads:
     """One robot's."""
 
-    forces: Floats  # By row: Jᵀ S, and then any samples of the noise that its steps don't state.
+    forces: Floats  # By row: Jᵀ S, and then any samples of the noise that it doesn't state.
     information: Floats  # Of θ, while the rows' variables are held.
     scores: Floats
 
@@ -55,15 +56,15 @@ def loads_of(problem: Problem, state: Floats) -> Loads:
     group, (robot,) = problem.group, problem.variables.pose_ids
     bulk = replace(problem, factors=[each for each in problem.factors if each.kind in BULK])
     count, random = {2: 4, 3: 8}[group.dim], np.random.default_rng(robot)
-    excess = _excess(bulk, problem, state)
-    forces = np.zeros((len(state), group.dof, count + _NOISES * bool(excess)))
+    excess = {Kind.ODOMETRY: _excess(bulk, problem, state)} | dict.fromkeys(SIGHTINGS, _lasting(bulk, state))
+    forces = np.zeros((len(state), group.dof, count + _NOISES * any(excess.values())))
     information, scores = np.zeros((count, count)), np.zeros(count)
     for factors, offsets in _offsets(bulk, state, count):
         (residual, for_a, for_b), slopes = factors.linearised(group, state), factors.root @ offsets
         information += (flat := slopes.reshape(-1, count)).T @ flat
         scores -= residual.ravel() @ flat
         noise = random.standard_normal((*residual.shape, forces.shape[2] - count))
-        errors = np.concatenate([slopes, noise * excess**0.5 * (factors.kind is Kind.ODOMETRY)], axis=2)
+        errors = np.concatenate([slopes, noise * excess.get(factors.kind, 0.0) ** 0.5], axis=2)
         np.add.at(forces, factors.a, for_a.mT @ errors)
         np.add.at(forces[:, : for_b.shape[2]], factors.b, for_b.mT @ errors)
     return Loads(forces.reshape(-1, forces.shape[2]), information, scores)
@@ -197,6 +198,21 @@ def _excess(bulk: Problem, problem: Problem, state: Floats) -> float:
     ):
         return jitter - 1
     return float(_VARIANCES[np.argmin(costs)] - 1) if costs[0] - min(costs) > _PRICE else 0.0
+
+
+def _lasting(bulk: Problem, state: Floats) -> float:
+    """The variance that sightings add beyond the stated, in times that, if each errs as the last one did."""
+    pairs = [np.empty((2, 0))]
+    for factors in (each for each in bulk.factors if each.kind in SIGHTINGS):
+        seen = factors.where(np.lexsort((factors.a, factors.b)))
+        residuals, goes_on = seen.linearised(bulk.group, state)[0], seen.b[1:] == seen.b[:-1]
+        pairs.append(np.stack([residuals[:-1][goes_on].ravel(), residuals[1:][goes_on].ravel()]))
+    before, after = np.hstack(pairs)
+    if not len(before) or not np.mean(before * after > 0) > _ALIKE + len(before) ** -0.5:
+        return 0.0
+    variance, change = ((np.median(np.abs(x)) / ndtri(0.75)) ** 2 for x in (after, after - before))
+    is_shown = 4 * variance**2 > change > 0  # Cautious sigmas have room for it already.
+    return max(4 * max(variance, 1.0) / change - 2, 0.0) if is_shown else 0.0
 
 
 def _costs(problem: Problem, state: Floats) -> tuple[list[float], float]:

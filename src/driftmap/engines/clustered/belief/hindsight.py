@@ -30,55 +30,72 @@ from driftmap.model.arrays import Floats
 from driftmap.model.ranges import within
 
 _MOST_TERMS = 24  # Of a run. By then its owner knows as much as it will.
+_MOST_RUNS = 4
 _NOISE = gate(1, 0.05)
 _SLACK = 0.25  # Of a stated turn. It also shortens a tunnel, by its square, so its cover has little to spare.
 
 
 class LookBack:
-    """Over one robot's newest run."""
+    """Over one robot's last runs."""
 
     def __init__(self, robot: int, store: Store) -> None:
         self._robot, self._store = robot, store
-        self._known: dict[int, Calibration] = {}  # When the log ended at each of these poses.
-        self._last: tuple[object, bytes] = None, b""  # What the last rows were made from, and those.
+        self._runs: dict[int, _Run] = {}
 
     def hindsights(
         self, issued: Issued, known: Calibration, said: tuple[Hindsight, ...]
     ) -> tuple[Hindsight, ...]:
-        """As it has `said`, unless there is news. It is given the calibration at the newest pose."""
+        """As it has `said`, unless there is news. It is given the calibration at the newest pose.
+
+        Once that is sure, the bias of all terms on the same ground counts, even if their sensors were sound.
+        """
         if not known.is_sure:
             return said
+        store, found, runs, last = (
+            self._store,
+            {each.run: each for each in said},
+            dict[int, _Run](),
+            self._store.newest,
+        )
+        while last >= 0 and len(runs) < _MOST_RUNS:
+            first = store.run_of(last)[0]
+            runs[first], last = self._runs.get(first) or _Run(self._robot, store, first), first - 1
+            if (hindsight := runs[first].hindsight(issued, found.pop(first, None))).rows:
+                found[first] = hindsight
+        self._runs = runs
+        return tuple(sorted(found.values()))
+
+
+class _Run:
+    def __init__(self, robot: int, store: Store, first: int) -> None:
+        self._robot, self._store, self._first = robot, store, first
+        self._known: dict[int, Calibration] = {}  # When the log ended at each of these poses.
+        self._last: tuple[object, bytes] = None, b""  # What the last rows were made from, and those.
+
+    def hindsight(self, issued: Issued, said: Hindsight | None) -> Hindsight:
         store, (run, *ends) = self._store, self._cuts()
-        others = tuple(each for each in said if each.run != run)
-        if not ends or any(each.run == run and each.terms >= len(ends) for each in said):
-            return said
+        if len(ends) <= (said.terms if said else 1):
+            return said or Hindsight(run, 0, b"")
         blocks = store.blocks[store.block_of(run) : store.block_of(ends[-1]) + 1]
         last_seq = max(seq for block in blocks for seq in block.seqs[-1:])
-        basis = (
-            run,
-            ends,
-            last_seq,
-            issued.summed[issued.summed[:, 0] <= last_seq].clip(max=last_seq).tolist(),
-        )
-        if self._last[0] != basis:
+        summed = issued.summed[issued.summed[:, 0] <= last_seq].clip(max=last_seq)
+        if self._last[0] != (basis := (ends, summed.tolist())):
             self._last = basis, self._rows(issued, run, ends)
-        return (*others, Hindsight(run, len(ends), self._last[1])) if self._last[1] else others
+        return Hindsight(run, len(ends), self._last[1])
 
     def _cuts(self) -> list[int]:
-        """The run's first pose, and about where each of its first terms ends."""
-        store, cuts = self._store, [self._store.run_of(self._store.newest)[0]]
-        poses = PIECE_S / max(store.step_s(store.newest), PIECE_S / PIECE_POSES)
+        """Its first pose, and about where each of its first terms ends."""
+        store, cuts = self._store, [self._first]
+        poses = PIECE_S / max(store.step_s(self._first), PIECE_S / PIECE_POSES)
         for _ in range(_MOST_TERMS):
             cuts.append(cuts[-1] + max(round(poses * share_of_piece(self._robot, cuts[-1])), 1))
-        return [cut for cut in cuts if cut <= store.newest]
+        return [cut for cut in cuts if cut <= store.run_of(self._first)[1]]
 
     def _rows(self, issued: Issued, run: int, ends: list[int]) -> bytes:
         """Empty if what the terms state is near enough."""
         store, unissued = self._store, Issued(rejected=issued.rejected, doubtful=issued.doubtful)
         self._known = {x: self._known.get(x) or calibration_at(store, unissued, x, x) for x in ends[:-1]}
         known = [*self._known.values(), calibration_at(store, unissued, ends[-1], ends[-1])]
-        if not known[-1].share:
-            return b""
         stated, ids = np.array([each.errors for each in known]), np.array([*map(store.id_of, ends)])
         seqs = store.chain(run, ends[-1]).seqs
         left_out = united(issued.rejected, np.sort(seqs[~within(issued.summed, seqs)]))

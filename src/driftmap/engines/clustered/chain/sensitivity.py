@@ -150,15 +150,14 @@ def noise_of_steps(fit: Fit, gains: Floats) -> Floats:
     return np.tensordot(rows, rows, axes=([0, 1], [0, 1]))
 
 
-def noisy_spreads(window: Window, variance: float) -> Floats:
-    """If the steps have so many times their variance. Their part of a spread is its slope for that."""
-    if variance == 1:
+def noisy_spreads(window: Window, known: Calibration) -> Floats:
+    """With the noise that is not stated. The steps' part of a spread is its slope for their variance."""
+    if known.most_variance == 1:
         return window.spreads
     fit = window.settled.last.fit
     looser = replace(fit, chain=loosened(fit.chain, 1 + _NUDGE)).eliminated(window.first_pinned)
-    return window.spreads + (variance - 1) / _NUDGE * (
-        looser.given(window.last_pinned).spreads - window.spreads
-    )
+    of_steps = (looser.given(window.last_pinned).spreads - window.spreads) / _NUDGE
+    return window.spreads + known.excess(window.spreads, of_steps)
 
 
 def covering_spreads(window: Window, known: Calibration) -> Floats:
@@ -166,16 +165,17 @@ def covering_spreads(window: Window, known: Calibration) -> Floats:
     if known.is_sound:
         return window.spreads
     shifts = Sensitivity(window.settled.fit).shifts(window.given, known.covered_errors)[..., None]
-    return noisy_spreads(window, known.variance) + shifts @ shifts.mT
+    return noisy_spreads(window, known) + shifts @ shifts.mT
 
 
 def message_of(elimination: Elimination, calibration: Calibration) -> Gaussian:
     """Its message, with what that calibration has put into it."""
     fit, given, dof, excess = elimination.fit, elimination.given(), elimination.fit.chain.group.dof, None
     bias = Sensitivity(fit).passed_on(given)[dof:] @ calibration.errors
-    if calibration.variance > 1:
-        excess = (calibration.variance - 1) * noise_of_steps(fit, given.gains[..., dof:-1])
-    return replace(elimination.message(), bias=bias, excess=excess, is_biased=calibration.is_sure)
+    message = elimination.message()
+    if calibration.most_variance > 1 and message.information is not None:
+        excess = calibration.excess(message.information, noise_of_steps(fit, given.gains[..., dof:-1]))
+    return replace(message, bias=bias, excess=excess, is_biased=calibration.is_sure)
 
 
 @kernel

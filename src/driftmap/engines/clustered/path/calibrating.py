@@ -29,6 +29,7 @@ from driftmap.engines.clustered.path.calibration_pool import (
 )
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.jitter import VARIANCES, as_noise, gains_by_priors, jitter_of
+from driftmap.engines.clustered.path.lasting import lasting_in
 from driftmap.engines.clustered.path.screening import screening
 from driftmap.engines.clustered.path.store import BLOCK_STEPS, Store
 from driftmap.engines.clustered.path.tilts import up_by_prior
@@ -49,7 +50,11 @@ _NOTE = b"calibration"
 _FAULT = gate(1, 1e-4)  # The price of a moved tag, as a rival to such noise.
 _Matrix = list[list[float]]
 _Noted = list[
-    tuple[int, tuple[int, int, int], list[tuple[_Matrix, list[float], list[Gap], int, list[float], _Matrix]]]
+    tuple[
+        int,
+        tuple[int, int, int],
+        list[tuple[_Matrix, list[float], list[Gap], int, list[float], _Matrix, int]],
+    ]
 ]
 
 
@@ -125,7 +130,10 @@ def recall(store: Store, notes: MutableMapping[bytes, bytes]) -> None:
         for first, basis, shown in msgspec.msgpack.decode(notes.pop(_NOTE), type=_Noted):
             store.calibrations[first] = (
                 basis,
-                [Shown(np.array(x), np.array(y), gaps, n, *map(np.array, z)) for x, y, gaps, n, *z in shown],
+                [
+                    Shown(np.array(x), np.array(y), gaps, n, np.array(z), np.array(w), k)
+                    for x, y, gaps, n, z, w, k in shown
+                ],
             )
 
 
@@ -219,7 +227,10 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints, is_blamed: bool = Fals
     if not (settled.converged and count):
         return None
     plain, fit = _by_steps(store, chain), settled.fit
-    loose, giving, scale, gains = _weighed(fit, np.exp(plain.jitter.min()))
+    loose, giving, scale, gains = _weighed(fit, suspected := np.exp(plain.jitter.min()))
+    if (lasting := lasting_in(fit)) > 1 and (lasting := _lasting_besides(loose, giving)) > 1:
+        fit = replace(fit, chain=loosened(chain, 1, lasting)).settled(pinned=True).fit
+        loose, giving, scale, gains = _weighed(fit, suspected)
     rough = max(float(np.exp(plain.jitter[: chain.group.dof].min())), 1.0)
     if is_blamed and gains.max() > gains[: 1 + VARIANCES.searchsorted(rough)].max() + PRICE:
         return None
@@ -244,7 +255,15 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints, is_blamed: bool = Fals
     if np.ptp(times(chain.steps.roots, Sensitivity(fit).moves), axis=0).max() < _CHANGE_SIGMAS:
         moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
     gaps, jitter = _gaps(fit, giving, scale), plain.jitter - np.log(scale)
-    return plain._replace(moments=moments, gains=gains + plain.gains, gaps=gaps, jitter=jitter)
+    return plain._replace(
+        moments=moments, gains=gains + plain.gains, gaps=gaps, jitter=jitter, lasting=lasting
+    )
+
+
+def _lasting_besides(loose: Sensitivity, giving: Giving) -> int:
+    """Odometry's errors and noise make residuals last too, so those are taken out first."""
+    chain = loose.corrected(likeliest(loose.fit.chain.group, giving.moments)[0])
+    return lasting_in(replace(loose.fit, chain=chain).settled(pinned=True).fit)
 
 
 def _is_faultless(fit: Fit) -> bool:

@@ -7,6 +7,7 @@ with the chance of there being any. The robot is sure of them once that is a hal
 from dataclasses import dataclass, replace
 from functools import cache, cached_property
 from itertools import product
+from statistics import median_high
 from typing import NamedTuple
 
 import numpy as np
@@ -49,6 +50,7 @@ class Shown(NamedTuple):
     steps: int
     jitter: Floats
     step_rad: Floats  # By axis: the mean of its steps' sigmas of rotation, and below that of their squares.
+    lasting: int = 1
 
     @property
     def is_fitted(self) -> bool:
@@ -70,7 +72,10 @@ class Pool:
             return Calibration(0 * likely_errors(self.group), 1.0, since=self.since)
         (has, prior), (odds, means, yaw_sigma) = _cases(self.group), self._weighed
         errors = means[np.where(has[:, WHEELS] * has[:, YAW], odds, -np.inf).argmax()]
-        return Calibration(errors, yaw_sigma, self._variance, _share(odds, prior), self.since)
+        lasting = median_high([each.lasting for each in self.shown if each.is_fitted] or [1])
+        return Calibration(
+            errors, yaw_sigma, self._variance, _share(odds, prior), self.since, lasting=lasting
+        )
 
     @property
     def evidence(self) -> float:

@@ -18,18 +18,18 @@ _HINDSIGHT_COLUMNS = 4
 def write(
     calibration: Calibration, slopes: Floats | None = None, of_steps: Floats | None = None
 ) -> list[Ints]:
-    errors, yaw_sigma, variance, share, since, jitter = calibration
+    errors, yaw_sigma, variance, share, since, jitter, lasting = calibration
     likely = likely_errors(group := _GROUPS[len(errors)])
     has_tilts = slopes is not None and bool(slopes[:, TILT[group.dim]].any())
     flags = calibration.is_sure + 2 * has_tilts
     moves = np.empty(0) if slopes is None else (slopes * likely)[:, _stated(group, has_tilts)]
-    if variance > 1 and of_steps is not None:
-        values, axes = np.linalg.eigh((variance - 1) * of_steps)
+    if calibration.most_variance > 1 and of_steps is not None:
+        values, axes = np.linalg.eigh(calibration.excess(np.eye(len(of_steps)), of_steps))
         shakes = axes[:, is_felt := values > _FELT] * values[is_felt] ** 0.5
         moves, flags = np.hstack([moves, shakes]), flags + 4 * (1 + shakes.shape[1])
     head = np.append(errors / likely * _ERROR_STEPS, [-2 * np.log2(yaw_sigma), variance - 1, flags])
     head, steps = (np.rint(column).astype(np.int64) for column in (head, moves * _SLOPE_STEPS))
-    seldom = round(share * SHARE_STEPS) % SHARE_STEPS, since, jitter
+    seldom = round(share * SHARE_STEPS) % SHARE_STEPS, since, jitter, lasting - 1
     return [np.append(head, seldom) if any(seldom) else head, steps]
 
 
@@ -37,14 +37,15 @@ def read(group: Group, head: Ints, steps: Ints) -> tuple[Calibration, Floats | N
     """With the slopes, and a factor's `shakes`."""
     likely = likely_errors(group)
     known, excess, flags, *seldom = head[len(likely) :].tolist()
-    shares, since, jitter = seldom or (0, 0, 0)
+    shares, since, jitter, longer = seldom or (0, 0, 0, 0)
     errors, share = head[: len(likely)] * likely / _ERROR_STEPS, (flags & 1) + shares / SHARE_STEPS
-    calibration = Calibration(errors, 2 ** (-known / 2), excess + 1.0, share, since, jitter)
+    calibration = Calibration(errors, 2 ** (-known / 2), excess + 1.0, share, since, jitter, 1 + longer)
     if not len(steps):
         return calibration, None, None
     stated, count = _stated(group, bool(flags & 2)), flags // 4 - 1
     moves, shakes = np.hsplit(steps.reshape(-1, len(stated) + max(count, 0)) / _SLOPE_STEPS, [len(stated)])
-    return calibration, moves @ np.diag(1 / likely)[stated], None if count < 0 else shakes / excess**0.5
+    slopes = moves @ np.diag(1 / likely)[stated]
+    return calibration, slopes, None if count < 0 else shakes / (calibration.most_variance - 1) ** 0.5
 
 
 def camera_bytes(camera: Camera) -> bytes:
