@@ -121,13 +121,17 @@ def note(store: Store) -> dict[bytes, bytes]:
     )
     kept = sorted(item for item in store.calibrations.items() if item[0] >= oldest)
     spans = [(first, basis, shown) for first, (basis, shown) in kept]
-    return {_NOTE: msgspec.msgpack.encode(spans, enc_hook=np.ndarray.tolist)} if spans else {}
+    paces = dict(sorted(store.paces.items())[-_REACH:])
+    return {_NOTE: msgspec.msgpack.encode((spans, paces), enc_hook=np.ndarray.tolist)} if paces else {}
 
 
 def recall(store: Store, notes: MutableMapping[bytes, bytes]) -> None:
     """Takes that out of the notes."""
     with suppress(KeyError, msgspec.DecodeError):
-        for first, basis, shown in msgspec.msgpack.decode(notes.pop(_NOTE), type=_Noted):
+        spans, store.paces = msgspec.msgpack.decode(
+            notes.pop(_NOTE), type=tuple[_Noted, dict[int, tuple[int, float]]]
+        )
+        for first, basis, shown in spans:
             store.calibrations[first] = (
                 basis,
                 [

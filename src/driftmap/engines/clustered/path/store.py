@@ -105,7 +105,7 @@ class Store:
         self._runs = [block.start for block in blocks if block.opens]
         self.calibrations: dict[int, Any] = {}  # What `calibrating` has worked out, by block.
         self.slips: dict[int, Any] = {}  # What `answers.slipping` has worked out, by block.
-        self._paces: dict[int, tuple[int, float]] = {}  # By block: `step_s`, after the steps behind it.
+        self.paces: dict[int, tuple[int, float]] = {}  # By block: `step_s`, after the steps behind it.
 
     @property
     def newest(self) -> int:
@@ -130,12 +130,12 @@ class Store:
         block = self.blocks[at := self.block_of(self.run_of(number)[0])]
         if not (steps := min(self.run_of(number)[1] - block.start, BLOCK_STEPS + 1)):
             return 0.0
-        if self._paces.get(at, (0, 0.0))[0] != steps:
+        if self.paces.get(at, (0, 0.0))[0] != steps:
             goes_on = steps > BLOCK_STEPS  # Then the block need not be read.
             end = self.blocks[at + 1].seqs[0] if goes_on else int(self._chain_of(at).steps.seqs[-1])
             first, last = (self._read_log(x, x)[0] for x in (block.seqs[0], end))
-            self._paces[at] = steps, max(last.t - first.t, 0.0) / steps
-        return self._paces[at][1]
+            self.paces[at] = steps, max(last.t - first.t, 0.0) / steps
+        return self.paces[at][1]
 
     def blocks_with(self, ranges: Ints) -> list[int]:
         """Those that have any of the seqs in these merged ranges."""
