@@ -101,6 +101,12 @@ class Sensitivity:
             )
         return on_poses, on_shape, late, moments
 
+    def loosened(self, variance: float) -> "Sensitivity":
+        """With so many times the steps' variance."""
+        loose = Sensitivity(replace(self.fit, chain=loosened(self.fit.chain, variance)), variance)
+        vars(loose)["moves"] = self.moves  # Its poses are the same.
+        return loose
+
     def shifts(self, given: Given, errors: Floats) -> Floats:
         """How far those errors move each pose, while all that is given stays."""
         return kernels.respond(given.links, given.spreads, self._loads[0] @ errors)

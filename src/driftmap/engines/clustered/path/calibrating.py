@@ -152,7 +152,7 @@ def _of_span(store: Store, issued: Issued, span: slice, screened: int | None, fa
         x[slice(*x.searchsorted(ends))] for x in (issued.rejected, issued.doubtful, np.sort(false))
     )
     left_out = np.unique(np.concatenate([rejected, *others]))
-    surely_out = np.union1d(rejected, others[-1])
+    surely_out = np.union1d(rejected, others[-1]) if len(others[-1]) else rejected
     if screened is not None and screened < last and not issued.has(store.steps_around(last)[:1]).all():
         last = screened
     basis = (
@@ -256,7 +256,7 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints, is_blamed: bool = Fals
     if len(tilts := store.tilted(chain, lambda seqs: ~among(left_out, seqs), first=1).tilts) > 1:
         moments += _by_tilts(store, replace(loose, fit=loose.fit.tilted(tilts)), giving.moments, scale)
     # At a steady speed only noise would speak of a lag, and falsely if it is not as stated.
-    if np.ptp(times(chain.steps.roots, Sensitivity(fit).moves), axis=0).max() < _CHANGE_SIGMAS:
+    if np.ptp(times(chain.steps.roots, loose.moves), axis=0).max() < _CHANGE_SIGMAS:
         moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
     gaps, jitter = _gaps(fit, giving, scale), plain.jitter - np.log(scale)
     return plain._replace(
@@ -326,11 +326,11 @@ def _weighed(fit: Fit, suspected: float) -> tuple[Sensitivity, Giving, float, Fl
 
     Returns the fit at the best, with the variance that all its measurements then share; and each one's gain.
     """
-    chain, costs, found = fit.chain, list[float](), []
+    stated, chain, costs, found = Sensitivity(fit), fit.chain, list[float](), []
     dof, count = chain.group.dof, max(chain.redundancy, 1)
     for variance in VARIANCES.tolist():
-        loose = replace(fit, chain=loosened(chain, variance)) if costs else fit
-        giving = Sensitivity(loose, variance).giving(elimination := loose.eliminated(pinned=True))
+        loose = stated.loosened(variance) if costs else stated
+        giving = loose.giving(elimination := loose.fit.eliminated(pinned=True))
         _, misfit, volume = likeliest(chain.group, moments := giving.moments)
         pivots = np.append(np.einsum("nii->ni", elimination.tops[..., :dof]), elimination.triangle.diagonal())
         if moments[-1, -1] < misfit + (volume := volume - np.log(ANY_ODDS)):
@@ -338,7 +338,7 @@ def _weighed(fit: Fit, suspected: float) -> tuple[Sensitivity, Giving, float, Fl
         volume += 2 * np.log(np.abs(pivots[:-1])).sum() + len(chain.steps) * dof * np.log(variance)
         scale = max(misfit / count, 1.0)  # What all measurements share is the belief's `noise_scale`.
         costs.append(misfit / scale + count * np.log(scale) + volume)
-        found.append((Sensitivity(loose, variance), giving, scale))
+        found.append((loose, giving, scale))
         if not (costs[-1] <= min(costs) + 2 or variance < suspected):
             break
     beyond = costs[-1] + (costs[-1] - costs[-2]) * np.arange(1, len(VARIANCES) - len(costs) + 1)
