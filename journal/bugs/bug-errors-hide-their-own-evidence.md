@@ -7,5 +7,6 @@
 **Cause.** Screening had doubted the steps and sightings that the error spoilt, and fits left those out. Jitter counted only beside a fit. And a lag was left to the path around a pose, which a lone pose lacks.
 
 **Fix.** A span is first fitted with them in, and that stands if the errors and the steps' own jitter leave no fault. Jitter counts wherever anything is sighted. A published lag covers every pose. All seven fleets are within 3 sigma.
+At first a stuck step at the end of a fit passed for a lag, by 7 to 19 sigmas. So a step that has failed counts only with 16 on each side that have passed.
 
 **Test.** `tests/verdicts/test_drawn_sensors.py`.

@@ -179,7 +179,8 @@ def _shown_between(store: Store, first: int, last: int, left_out: Ints, surely_o
         return []
     if len(left_out):
         whole = store.chain(first, last)
-        inner = whole.steps.seqs[_FEWEST_STEPS:-_FEWEST_STEPS]  # At an end, a stuck step looks like a lag.
+        passed = np.cumsum(~among(left_out, whole.steps.seqs))  # At an end, a stuck step looks like a lag.
+        inner = whole.steps.seqs[np.minimum(passed, passed[-1] - passed) >= _FEWEST_STEPS]
         blamed = np.append(inner, np.setdiff1d(whole.sightings.seqs, surely_out))
         if len(rest := np.setdiff1d(left_out, blamed)) < len(left_out):
             tried = [_shown_by(store, x, rest, is_blamed=True) for x in chains_of(store, first, last, rest)]
