@@ -9,6 +9,7 @@ a move of 1 m left the tag 9.8 sigma off, with no dispute. With rough odometry t
 
 A move is one event, so each robot's claims have the old place up to some pose, and the new one after it. The score test for a set of ends needs two sums, and both add up over ends.
 So `hypotheses/moves.py` tries every such cut, first with the poses held still, and then exactly for the four best tags. The robots take turns to choose their cuts.
+With ranges alone the poses follow the move: in small fleet 3166 the first test gave 12 where the exact one gives 48. So each tag with lone sightings also gets the exact test at one cut, between its passes.
 
 `moved_tags.py` gives the lesser place's claims a tag of their own, and selects again. That tag then becomes a private copy, as in any dispute, so its sightings still hold the path.
 
@@ -30,6 +31,8 @@ Small fleet 2166 went from 147 sigma to 2.4.
 Of 100 seeded fleets with one knocked tag (`tests/verdicts/knocks.py`, seeds 40 to 139), 18 had a place over 6 sigma off, and 58 disputed the tag. Now 1 has, at 6.2 sigma, and 86 dispute it.
 Two of those were mended after I had seen them: trilateration moves the values of all of a rough tag's sightings to its one place, so the rejected ones seemed to be there too.
 My first two guesses, about how many arcs it takes, changed nothing.
+
+A solve of 400 robots' sound map (7,387 tags, 779 poses) spends about 5 ms of 420 on these tests and on those for [slips](suspect-steps.md), by a profile. Two alternate runs took 421 and 434 ms before, and 391 and 444 after.
 
 ## Left
 

@@ -49,15 +49,19 @@ With a rough camera, or ranges alone, the owner's fit has few sightings or none,
 - a stretch whose shift would lower the χ² by more than chance does once in ten million, at the noise that the robot's other stretches then show.
 
 The owner also leaves a leap to the judge unless its sightings *confirm* it. Before, it was enough that a tag spanned it.
+Steps from one keyframe share their slips, so once one is rejected, the others are in a conflict unless they would fail with its error.
 
 | small fleet | was | is |
 | --- | --- | --- |
 | 1044, a stand of 14 m among ranges | 242 sigma | under 5 |
 | 2084, a stand within its cautious noise | 23 | 2.5 |
 | 2103, a leap that a rough camera spans | 7.8 | 2.1 |
+| 2143 and 3403, a slip in several steps from one keyframe | 30, 25 | 3.1 at most |
+| 3265, a spin at one pose a second, of which each step seemed to leap out alone | 19 | 4.9 |
 | 1025, a spin that no one sighting refutes | 6.2 | 2.1 |
 
 ## Left
 
-- A slip that draws no verdict gets no cover. One of 25 cm leaves each pose within 4 sigma, but `/v1/relative` over two of its steps 10 sigma off.
+- Stuck wheels among hundreds of ranges cost a second selection, of 2 to 3 s, in each solve. Small fleet 3284 went from 335 sigma to 2.6, but 3424 only from 313 to 8.2.
 - With keyframe odometry the owner has no chain to fit, so only the judge's conflicts cover a spin.
+  If all the steps from a keyframe are false, they outvote the true step into it, and that one pose is 27 sigma off.

@@ -7,6 +7,7 @@ import pytest
 
 from tests.engines.clustered.fleet.test_small_moves import TAG, passes
 from tests.open_bugs import open_bug_with_control, with_control
+from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.knocks import Knock
 from tests.verdicts.mines import (
     Camera,
@@ -89,3 +90,9 @@ def test_three_looks_from_different_spots_show_a_new_place():
     mine.drive(0, [cruise(20, 1)], Camera(every=10), hz=5)
     assert sum(x["landmark"] == 2 and x["t"] > 13 for x in mine.of_kind("sighting")) == 3
     require_both_places(mine, 2)
+
+
+def test_a_move_that_the_poses_follow_shows_between_two_passes():
+    """Ranges alone hold the path, and the beacon is surveyed."""
+    outcome = Trial(3166).run()
+    assert not outcome.is_hidden and not outcome.failures

@@ -6,10 +6,12 @@ import pytest
 
 from driftmap.model.measurements import Sighting
 from tests.engines.clustered.fleet.table import Table
+from tests.open_bugs import open_bug
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.slipping import Slip, misses
 from tests.verdicts.told import MISSED
 
+OUTVOTED = open_bug(MISSED, "they outvote the true step into that keyframe")
 QUICK = 6, 25, 27, 32, 54, 60, 65, 92
 
 
@@ -36,10 +38,14 @@ def test_a_false_range_between_true_ones_is_no_slip(seed):
     [
         pytest.param(2103, id="a leap that a rough camera spans"),
         pytest.param(1044, id="a stand that ranges refute"),
+        pytest.param(2143, id="a slip in several steps from one keyframe"),
+        pytest.param(3283, id="a slip in all the steps from one keyframe", marks=OUTVOTED),
+        pytest.param(3265, id="a spin at one pose a second", marks=pytest.mark.long),
         pytest.param(1025, id="a spin that no one sighting refutes", marks=pytest.mark.long),
         pytest.param(2084, id="a stand that is within its noise", marks=pytest.mark.long),
     ],
 )
 def test_a_slip_that_its_owner_cannot_test_is_covered(seed):
     outcome = Trial(seed).run()
-    assert not outcome.is_hidden and not outcome.failures
+    assert not outcome.is_hidden
+    assert not outcome.failures, outcome.failures[0]

@@ -17,12 +17,13 @@ from driftmap.gaussian import regular
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
-from driftmap.gaussian.ragged import ints, owners, runs, starts_of
+from driftmap.gaussian.ragged import ints, owners, starts_of
 from driftmap.gaussian.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.chi_squared import Tester
 from driftmap.outliers.hypotheses.resolution import VOUCHING
 from driftmap.outliers.hypotheses.suspects import FALSE_ALARM, FEWEST_TRACKS
+from driftmap.outliers.structure import forest
 
 _WORTH_A_TEST = 1e-3  # The chance of one cut's score, with all else held still.
 _USUAL = 0.02  # The same for the best cut of a typical tag.
@@ -58,9 +59,10 @@ def likeliest_move(solution: Solution, scale: float) -> Move | None:
     ends = sighting_ends(problem)
     if not len(ends := ends[solution.inside[problem.end_claim[ends]]]):
         return None
-    nodes, scores = _Pulls(solution, ends).rough_scores()
+    nodes, scores = (pulls := _Pulls(solution, ends)).rough_scores()
     if len(nodes) >= FEWEST_TRACKS:
         scale = max(scale, float(np.quantile(scores, 0.25)) / gate(dim, _USUAL))
+    scores = np.maximum(scores, pulls.scores_between_passes())
     order = np.argsort(-scores, kind="stable")[:_MOST_TESTED]
     tested = nodes[order[scores[order] > scale * gate(dim, _WORTH_A_TEST)]].tolist()
     best = max((best_move(solution, node) for node in tested), key=lambda move: move.gain, default=None)
@@ -116,6 +118,32 @@ class _Pulls:
             np.maximum.at(scores, landmark, _gains(force, own, whole) + ~self._is_summed * of_rest)
         return nodes, scores
 
+    def scores_between_passes(self) -> Floats:
+        """By landmark, exactly, of one cut: where its lone sightings are furthest apart along the paths.
+
+        Where few tags hold the poses, those follow a move, and no rough score shows it.
+        """
+        problem, landmark = self._solution.problem, np.unique(self._nodes, return_inverse=True)[1]
+        scores, is_lone = np.zeros(landmark[-1] + 1), self._votes == 1
+        gaps = np.diff(problem.anchor[problem.end_claim[self._ends]], prepend=0)
+        gaps[np.diff(landmark, prepend=-1) > 0] = -1
+        is_later = np.arange(len(gaps)) >= forest.firsts(landmark, -gaps)[landmark]
+        if len(
+            later := np.flatnonzero(is_later & (np.bincount(landmark, is_lone) >= 2 * VOUCHING)[landmark])
+        ):
+            tested, firsts, group = np.unique(landmark[later], return_index=True, return_inverse=True)
+            force, own = (np.add.reduceat(x[later], firsts) for x in (self._forces, self._stiffness))
+            starts = self._dim * np.arange(len(tested) + 1)
+            yielded = self._solution.sigma.projected(starts, self._coupling(later, group))
+            scores[tested] = _gains(force, own - yielded, own)
+        return scores
+
+    def _coupling(self, some: Ints, group: Ints) -> csr_array:
+        """Gᵀ J for each group of those ends."""
+        rows, columns = ((self._dim * x[:, None] + np.arange(self._dim)).ravel() for x in (group, some))
+        sums = csr_array((np.ones(len(rows)), (rows, columns)), shape=(rows[-1] + 1, self._slopes.shape[0]))
+        return sums @ self._slopes @ self._jacobian
+
     def move_of_the_later(self, node: int) -> Move:
         """All the ends are of that landmark. The robots take turns to choose their cuts."""
         count, track = len(self._ends), owners(self._starts)
@@ -139,10 +167,7 @@ class _Pulls:
 
     def _grouped(self, knots: Ints) -> "_Groups":
         dim, count = self._dim, len(knots) - 1
-        rows = runs(dim * np.arange(count + 1), owners(knots))
-        coupling = (
-            csr_array((np.ones(len(rows)), (rows, np.arange(len(rows))))) @ self._slopes @ self._jacobian
-        )
+        coupling = self._coupling(np.arange(len(self._ends)), owners(knots))
         forces, stiffness, votes = (
             np.add.reduceat(x, knots[:-1]) for x in (self._forces, self._stiffness, self._votes)
         )

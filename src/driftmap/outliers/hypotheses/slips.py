@@ -9,9 +9,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from driftmap.gaussian import regular
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
+from driftmap.gaussian.solution import Solution
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.cost import TIE
@@ -46,6 +48,27 @@ def slips_of(growth: Growth, known: list[Rival]) -> list[Rival]:
     if len(ends := ends[_among(growth, ends, seen)]):
         found += _strained(growth, ends)
     return [x for x in found if not any(np.isin(x.cut, other.series).any() for other in known)]
+
+
+def kindred_steps(solution: Solution, frames: Ints) -> Strained:
+    """The steps from the same pose as a rejected one, if they would pass with its error.
+
+    Odometry from a keyframe states the same way again in each step, so one slip spoils all that follow it.
+    """
+    problem, dof = solution.problem, solution.problem.group.dof
+    is_odometry = np.array([claim.odometry for claim in problem.claims], dtype=bool)
+    steps, lasts = problem.end_claim[problem.pose_ends], problem.end_node[problem.pose_ends]
+    is_step = (is_odometry | problem.of_kind(Kind.PIECE)) & (problem.claim_rows == dof)
+    steps = steps[is_step[steps] & (frames[problem.anchor[steps]] == frames[lasts])]
+    out, kept = steps[~solution.inside[steps] & is_odometry[steps]], steps[solution.inside[steps]]
+    if not len(kept := kept[np.isin(problem.anchor[kept], problem.anchor[out])]):
+        return Strained(kept, np.empty((0, dof)))
+    errors = regular.solve(roots_of(solution, out), solution.whitened(out)[1].reshape(-1, dof, 1))[..., 0]
+    worst = forest.firsts(problem.anchor[out], -np.linalg.norm(errors, axis=1))
+    kin = worst[problem.anchor[out[worst]].searchsorted(problem.anchor[kept])]
+    gives = times(roots_of(solution, kept), errors[kin])
+    shown = np.einsum("ni,ni->n", gives, gives - times(solution.predicted(kept[:, None]), gives))
+    return Strained(kept[shown < gate(dof)], gives[shown < gate(dof)])
 
 
 def _ways_m(growth: Growth) -> Floats:

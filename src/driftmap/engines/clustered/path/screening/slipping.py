@@ -43,6 +43,7 @@ class _Witnesses(NamedTuple):
     rows: Ints
     first: int
     last: int
+    is_paced: bool  # Odometry changes its pace there, by about as much as they say that it has slipped.
 
 
 @dataclass(frozen=True, eq=False)
@@ -67,6 +68,8 @@ class Judged:
         if not self.blamed[first:last].any():
             return None
         group, suspect = self.chain.group, self._around(self.blamed)
+        if not self._may_go_on_unseen:
+            suspect &= spanned(self.chain)
         judged = self._fit(self.is_rejected, self._pace, ~self.is_out)
         errors = np.maximum(self._pace, self._mean_error(judged))
         rival = self._fit(suspect, errors, ~self.is_out)
@@ -90,8 +93,8 @@ class Judged:
 
     @cached_property
     def _is_odd(self) -> Bools:
-        places = np.arange(len(self.chain.steps))
-        return np.isin(places, odd_steps(self.chain, places))
+        places, is_beside = np.arange(len(self.chain.steps)), np.pad(self.is_rejected, 1)
+        return np.asarray(np.isin(places, odd_steps(self.chain, places)) & ~is_beside[:-2] & ~is_beside[2:])
 
     @cached_property
     def _pace(self) -> Floats:
@@ -127,8 +130,26 @@ class Judged:
             jumps_m = np.linalg.norm(np.diff(points, axis=0), axis=1)
             is_in_reach = jumps_m < np.abs(np.diff(places)) * self._pace_m + noise_m
             if len(heard := rows[1:][np.logical_and.accumulate(is_in_reach)]):
-                found.append(_Witnesses(heard, int(places[:2].min()), int(places[:2].max())))
+                first, last = sorted(places[:2].tolist())
+                jump = np.diff(chain.group.to_local(poses[first], points[:2]), axis=0)[0]
+                found.append(_Witnesses(heard, first, last, self._is_paced(*places[:2].tolist(), jump)))
         return found
+
+    def _is_paced(self, kept: int, out: int, jump: Floats) -> bool:
+        """Whether a tag's jump between those places would mostly go, at the pace on the kept one's far side."""
+        moves, way = self.chain.steps.values[:, : self.chain.group.dim], np.sign(out - kept)
+        between, beside = (moves[slice(*sorted([kept, max(x, 0)]))] for x in (out, 2 * kept - out))
+        if not len(beside):
+            return False
+        excess = way * (between - np.median(beside, axis=0)).sum(axis=0)
+        return bool(np.linalg.norm(jump - excess) < np.linalg.norm(jump) / 2)
+
+    @cached_property
+    def _may_go_on_unseen(self) -> bool:
+        """That takes a second sign of the slip. One tag alone is far more often false, or has moved."""
+        tags = {int(self.chain.tracks[each.rows[0]]) for each in self._witnesses}
+        has_verdict = (self.blamed & (self.is_rejected | self.is_contested)).any()
+        return bool(has_verdict or len(tags) > 1 or any(each.is_paced for each in self._witnesses))
 
     def _tails(self) -> Iterator[Ints]:
         """Each track's outermost sighting that is in, followed by those beyond it."""
