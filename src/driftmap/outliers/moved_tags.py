@@ -20,7 +20,14 @@ from driftmap.model.arrays import Ints
 from driftmap.outliers.debiasing import restated, select_despite_bias
 from driftmap.outliers.gating.cost import TAG
 from driftmap.outliers.gating.strain import freed_of
-from driftmap.outliers.hypotheses.moves import Move, best_move, likeliest_move, robots_of, sighting_ends
+from driftmap.outliers.hypotheses.moves import (
+    Move,
+    best_move,
+    gain_by_calibration,
+    likeliest_move,
+    robots_of,
+    sighting_ends,
+)
 from driftmap.outliers.inliers import IN
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.structure.joining import IN_VIEW_M
@@ -70,7 +77,9 @@ def _moves_in(selection: Selection) -> list[Move]:
             solution, move = whole, best_move(whole, node)
         if not len(move.ends):
             break
-        solution = _parted(solution, move)
+        before, solution = solution, _parted(solution, move)
+        if _is_miscalibration(before, solution, move, scale):
+            break
         moves.append(move._replace(ends=_at_the_lesser_place(solution, node)))
     return moves
 
@@ -82,6 +91,16 @@ def _is_a_slip(solution: Solution, move: Move, scale: float) -> bool:
     paths = problem.end_claim[problem.pose_ends]
     gains = freed_of(solution, paths[is_bare[paths]])[1]
     return bool(gains.max(initial=0.0) > move.gain + scale * gate(problem.group.dof, 0.5))
+
+
+def _is_miscalibration(whole: Solution, parted: Solution, move: Move, scale: float) -> bool:
+    """Whether the move would pass the plain gate, if those who saw the tag had calibrated odometry."""
+    problem = whole.problem
+    ends = sighting_ends(problem)
+    anchors = problem.anchor[problem.end_claim[ends[problem.end_node[ends] == move.node]]]
+    robots = {problem.keys.poses[node][0] for node in anchors.tolist()}
+    gain = move.gain + gain_by_calibration(parted, robots) - gain_by_calibration(whole, robots)
+    return gain < scale * gate(problem.group.dim)
 
 
 def _at_one_place(solution: Solution, node: int) -> Solution | None:

@@ -11,14 +11,17 @@ which is `score_test` for many ends at once. Both f and M add up over ends, so e
 from typing import NamedTuple
 
 import numpy as np
+from scipy.linalg import block_diag
 from scipy.sparse import csr_array
 
 from driftmap.gaussian import regular
-from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.calibration import WHEELS, YAW, likely_errors
+from driftmap.gaussian.factor import Factor, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, owners, starts_of
 from driftmap.gaussian.solution import Solution
+from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.chi_squared import Tester
 from driftmap.outliers.hypotheses.resolution import VOUCHING
@@ -30,6 +33,7 @@ _USUAL = 0.02  # The same for the best cut of a typical tag.
 _MOST_TESTED = 4  # A tag that has moved strains its neighbours, and may not score the most.
 _EVEN_CUTS, _ROUNDS = 32, 4  # Each round also tries cuts ever nearer to the best so far.
 _LEAST_REDUNDANCY = 1e-6
+_ERRORS, _UNLIKELY = [WHEELS, YAW], 5.0  # So many times the likely ones still rival a move.
 
 
 class Move(NamedTuple):
@@ -67,6 +71,36 @@ def likeliest_move(solution: Solution, scale: float) -> Move | None:
     tested = nodes[order[scores[order] > scale * gate(dim, _WORTH_A_TEST)]].tolist()
     best = max((best_move(solution, node) for node in tested), key=lambda move: move.gain, default=None)
     return best if best and best.gain > scale * gate(dim, FALSE_ALARM) else None
+
+
+def gain_by_calibration(solution: Solution, robots: set[int]) -> float:
+    """How far the χ² would fall if those robots' raw paths each had a wheel scale and a gyro's bias."""
+    problem, group = solution.problem, solution.problem.group
+    paths = problem.end_claim[problem.pose_ends]
+    slopes: dict[int, dict[int, Floats]] = {robot: {} for robot in sorted(robots)}
+    for at in paths[solution.inside[paths]].tolist():
+        claim = problem.claims[at]
+        if (x := claim.factor) and x.anchor[0] in robots and (claim.odometry or claim.kind is Kind.PIECE):
+            slopes[x.anchor[0]][at] = (
+                x.root @ _offsets_of(group, x) * _UNLIKELY * likely_errors(group)[_ERRORS]
+            )
+    if not (blocks := [np.vstack([*own.values()]) for own in slopes.values() if own]):
+        return 0.0
+    rows = block_diag(*blocks)
+    jacobian, residual = solution.whitened(ints(at for own in slopes.values() for at in own))
+    loads, forces = np.ascontiguousarray(jacobian.T @ rows), residual @ rows
+    held = np.eye(len(forces)) + rows.T @ rows - loads.T @ solution.sigma.times(loads)
+    return float(forces @ regular.solve(held, forces))
+
+
+def _offsets_of(group: Group, path: Factor) -> Floats:
+    """Whatever states none counts as one step."""
+    if path.offsets is not None:
+        return path.offsets[:, _ERRORS]
+    offsets = np.zeros((path.root.shape[1], len(_ERRORS)))
+    offsets[: group.dim, 0] = -group.inverse(path.pose_values[0])[: group.dim]
+    offsets[group.dof - 1, 1] = 1 / max(float(np.linalg.norm(path.root[:, group.dof - 1])), 1.0)
+    return offsets
 
 
 def best_move(solution: Solution, node: int) -> Move:

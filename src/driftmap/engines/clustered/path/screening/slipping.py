@@ -136,7 +136,7 @@ class Judged:
         return found
 
     def _is_paced(self, kept: int, out: int, jump: Floats) -> bool:
-        """Whether a tag's jump between those places would mostly go, at the pace on the kept one's far side."""
+        """Whether a tag's jump between those places would mostly go, at the pace beyond the kept one."""
         moves, way = self.chain.steps.values[:, : self.chain.group.dim], np.sign(out - kept)
         between, beside = (moves[slice(*sorted([kept, max(x, 0)]))] for x in (out, 2 * kept - out))
         if not len(beside):
