@@ -8,4 +8,4 @@
 
 **Fix.** A move must also fail the gate when each robot that saw the tag is given a wheel scale and a gyro's bias.
 
-**Test.** `test_long_wheels_dispute_no_tag`.
+**Test.** `test_long_wheels_dispute_no_sound_tag`.

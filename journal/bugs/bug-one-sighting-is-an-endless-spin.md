@@ -8,4 +8,4 @@
 
 **Fix.** A slip is taken to go on where no tag spans it only if there is a second sign: a rejected step, a second tag, or a change in odometry's own pace that explains the sighting.
 
-**Test.** `test_one_false_sighting_before_an_untagged_tunnel_is_no_endless_spin`.
+**Test.** `test_a_false_last_sighting_widens_no_blind_path`.

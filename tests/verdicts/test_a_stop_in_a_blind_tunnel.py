@@ -2,12 +2,12 @@
 
 import pytest
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import Camera, Inclinometer, Mine, go, stop
 from tests.verdicts.told import played
 
 
-@open_bug_with_control("the query fails", "protection takes a stretch with tilts for a plain step")
+@with_control
 def test_a_planner_is_answered_after_a_blind_stop_with_tilts(trigger):
     mine = Mine(18, 60, dim=3).hang_tags(last_m=10)
     legs = [go(30, 3), stop(5), go(30, 3)] if trigger else [go(60, 3)]

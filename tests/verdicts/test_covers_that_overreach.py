@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, go
-from tests.verdicts.told import DISPUTED, TOO_WIDE, played
+from tests.verdicts.told import TOO_WIDE, played
 
 
-@open_bug_with_control(TOO_WIDE, "one rejected sighting makes every step up to the next tag suspect")
+@with_control
 def test_a_false_last_sighting_widens_no_blind_path(trigger):
     mine = Mine(3, 80).hang_tags(last_m=16)
     mine.drive(0, [go(80, 2)], Camera(every=5), hz=10)
@@ -18,7 +18,7 @@ def test_a_false_last_sighting_widens_no_blind_path(trigger):
     assert sigma_m < 2, f"{TOO_WIDE}: {sigma_m:.1f} m"
 
 
-@open_bug_with_control(DISPUTED, "the strain of a wheel's scale is taken for a move")
+@with_control
 def test_long_wheels_dispute_no_sound_tag(trigger):
     mine = Mine(7, 50).hang_tags(12, last_m=34)
     mine.drive(0, [go(50, 2)], Wheels(scale=1.02 if trigger else 1.0), Camera(every=5), hz=10)

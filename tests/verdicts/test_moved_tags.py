@@ -14,7 +14,6 @@ from tests.verdicts.mines import (
     Mine,
     Wheels,
     cruise,
-    go,
     there_and_back,
 )
 from tests.verdicts.told import (
@@ -97,9 +96,3 @@ def test_a_move_that_the_poses_follow_shows_between_two_passes():
     """Ranges alone hold the path, and the beacon is surveyed."""
     outcome = Trial(3166).run()
     assert not outcome.is_hidden and not outcome.failures
-
-
-def test_long_wheels_dispute_no_tag():
-    mine = Mine(7, 50).hang_tags(12, last_m=34)
-    mine.drive(0, [go(50, 2)], Wheels(scale=1.02), Camera(every=5), hz=10)
-    played(mine).require_undisputed()

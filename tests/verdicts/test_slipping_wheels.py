@@ -8,7 +8,6 @@ from driftmap.model.measurements import Sighting
 from tests.engines.clustered.fleet.table import Table
 from tests.open_bugs import open_bug
 from tests.verdicts.drawn.trial import Trial
-from tests.verdicts.mines import Camera, Mine, go
 from tests.verdicts.slipping import Slip, misses
 from tests.verdicts.told import MISSED
 
@@ -50,12 +49,3 @@ def test_a_slip_that_its_owner_cannot_test_is_covered(seed):
     outcome = Trial(seed).run()
     assert not outcome.is_hidden
     assert not outcome.failures, outcome.failures[0]
-
-
-def test_one_false_sighting_before_an_untagged_tunnel_is_no_endless_spin():
-    mine = Mine(3, 80).hang_tags(last_m=16)
-    mine.drive(0, [go(80, 2)], Camera(every=5), hz=10)
-    mine.of_kind("sighting")[-1]["value"][0] += 0.4
-    table = Table(mine.logs()).rest()
-    assert len(table.snapshot(0).evidence.rejected) == 1
-    assert table.engine(0).poses(0, 10**6, 1).covariances[:, :2, :2].max() < 1.0

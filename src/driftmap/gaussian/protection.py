@@ -16,7 +16,7 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.ragged import starts_of
+from driftmap.gaussian.ragged import spans, starts_of
 from driftmap.gaussian.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -40,9 +40,12 @@ class Protection:
 
     def __init__(self, solution: Solution, claims: Ints) -> None:
         problem = solution.problem
-        self._group, self._sigma, self._rows = problem.group, solution.sigma, problem.claim_rows[claims]
+        self._group, self._sigma = problem.group, solution.sigma
+        # Any rows that tilts add to a stretch of odometry come after those of its steps.
+        self._rows = problem.claim_rows[claims].clip(max=problem.group.dof)
         self._factors = [problem.claims[at].factor for at in claims.tolist()]
-        self._jacobian = solution.whitened(claims)[0]
+        firsts = starts_of(problem.claim_rows[claims])[:-1]
+        self._jacobian = solution.whitened(claims)[0][spans(firsts, self._rows)]
 
     def of(self, slots: Ints, slope: Floats, noise_scale: float) -> Callable[[Floats], Floats]:
         """For some coordinates, which are `slope` times those slots.
@@ -84,7 +87,8 @@ class Protection:
         roots = np.zeros((len(claims), axes.shape[1], dof))
         for root, factor in zip(roots, map(self._factors.__getitem__, claims.tolist()), strict=True):
             assert factor
-            root[: len(factor.root), : factor.root.shape[1]] = factor.root
+            own = factor.root[:dof, :dof]
+            root[: len(own), : own.shape[1]] = own
         shares = np.linalg.pinv(roots) @ axes / np.repeat([_GROSS_M, _GROSS_RAD], [dim, dof - dim])[:, None]
         return 1 / np.maximum(np.linalg.norm(shares, axis=1), 1e-30)
 
