@@ -130,9 +130,10 @@ class Judged:
             jumps_m = np.linalg.norm(np.diff(points, axis=0), axis=1)
             is_in_reach = jumps_m < np.abs(np.diff(places)) * self._pace_m + noise_m
             if len(heard := rows[1:][np.logical_and.accumulate(is_in_reach)]):
-                first, last = sorted(places[:2].tolist())
+                kept, out = places[:2].tolist()
+                first, last = sorted([kept, out])
                 jump = np.diff(chain.group.to_local(poses[first], points[:2]), axis=0)[0]
-                found.append(_Witnesses(heard, first, last, self._is_paced(*places[:2].tolist(), jump)))
+                found.append(_Witnesses(heard, first, last, self._is_paced(kept, out, jump)))
         return found
 
     def _is_paced(self, kept: int, out: int, jump: Floats) -> bool:
