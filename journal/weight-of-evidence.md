@@ -46,8 +46,14 @@ They now have no say in any stretch (`test_what_is_learnt_later_is_not_taken_for
 Starting afresh at every break would leave a robot whose odometry often drops out with no calibration. Pooling until a test shows a change lets a sound Monday hide Tuesday's bias.
 So the rule is one-sided: earlier runs count only if together they show an error, and the likeliest change is not at that break. Neither alternative was built.
 
+## The cost with sound sensors
+
+Eight robots of `underfold` for 90 s, on busy cores. The owners' fits took 7.5, 8.5 and 8.0% of the CPU before, and 9.2, 10.8 and 9.1% after, in alternate runs.
+Most of that was each step's pace, worked out again for every variance. With that shared, one run gave 6.1%. The belief's part was 3.3 to 4.8% throughout.
+
 ## What is left
 
 - A gyro's bias is taken to follow each step's sigma, and not its time.
 - Sums have no higher orders, so a scale of 6% against surveys leaves means 27 mm off the batch.
-- With ranges alone there is no fit, so only jitter is found. A late camera was 7.7 sigma off.
+- With ranges alone there is no fit, so only jitter is found. A late camera was 7.7 sigma off, and ranges that were 6% short 18 sigma.
+- A lone robot with no surveys still blames its wheels for a wrong tag size, as the manual says. One drawn fleet was 25 sigma off.

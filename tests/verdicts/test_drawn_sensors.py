@@ -48,9 +48,10 @@ def test_an_error_is_found_though_it_puts_its_own_evidence_in_doubt(seed):
 
 
 @pytest.mark.long
-@open_bug(MISSED, "ranges alone give no fit, so no lag is found")
-def test_a_late_sensor_of_ranges_alone_is_covered():
-    failures = Trial(1031).run().failures
+@open_bug(MISSED, "ranges alone give no fit, so only jitter is found")
+@pytest.mark.parametrize("seed", [1031, 3030], ids=["late", "short"])
+def test_an_error_of_ranges_alone_is_covered(seed):
+    failures = Trial(seed).run().failures
     assert not failures, failures[0]
 
 

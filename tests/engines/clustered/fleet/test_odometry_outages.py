@@ -142,9 +142,6 @@ def test_a_stretch_that_misses_a_turn_is_all_that_is_rejected(seed):
         Lap("stuck", dim=3, steps=30, every=10),
         Lap("stuck", steps=4),
         Lap("slow", steps=30, every=20),
-        Lap(understated=10, seed=1),
-        Lap(understated=10, every=20, seed=2),
-        Lap(dim=3, understated=20, every=10, seed=2),
     ],
     ids=repr,
 )
@@ -152,6 +149,21 @@ def test_nothing_that_agrees_loses_to_odometry_in_silence(ride):
     table = ride.table().rest()
     assert table.status(0).conflicts
     assert ride.misses(table) < 4.5
+
+
+@pytest.mark.parametrize(
+    "ride",
+    [
+        Lap(understated=10, seed=1),
+        Lap(understated=10, every=20, seed=2),
+        Lap(dim=3, understated=20, every=10, seed=2),
+    ],
+    ids=repr,
+)
+def test_nothing_loses_at_all_to_odometry_that_jitters(ride):
+    table = ride.table().rest()
+    assert not rejected(table) and table.status(0).noise_scale > 1
+    assert ride.misses(table) < 4.5 and converged(table).held
 
 
 def test_closures_that_agree_are_kept_if_odometry_understates_its_noise():
