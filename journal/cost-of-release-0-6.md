@@ -17,10 +17,38 @@ All six runs kept all five promises.
 | 1d5b51f7 | 9.9 | 4.9 | 50.1 | 6.41 | 54 | 1.1 | 7.3 |
 
 By the medians, the fixes cost 2.7 s of settling, 30% more CPU, 8% more bytes and 3 MB. The host was busier in the new commit's last two runs. In the first pair, where it was equally busy, CPU rose by 19%.
-Which fix costs what has not been traced. That matters, since 400 robots on 32 cores have only 80 ms a robot-second.
+That matters, since 400 robots on 32 cores have only 80 ms a robot-second.
 
 ## The main job
 
 `underfold` with seed 70913 ran once, at 99855780, and **broke promise 4**: it was first seen settled after 46.6 s. The other four held. Several tests ran beside it for most of the shift, and an engine was 27 s behind at the stop,
 so the run does not show what idle cores would give. What was sent after the stop needed 24.6 s of the tightest cut, and what differed 0.5 s.
 The last run before it, of seed 84517 at f51cea8, settled in 25.1 s, with a floor of 9.8 s, 64 ms of CPU a robot-second and 86 MB.
+
+## The causes
+
+We ran 85dd155d and 5d4befb8 side by side in virtual time, under a profiler, and counted solves, steps and bytes by kind of record. Each figure is of one run, on a busy machine.
+
+| `underfold` | 0.5.0 | 5d4befb8 |
+| --- | --- | --- |
+| 30 robots for 90 s: bytes on the air | 4,177,555 | 4,169,468 |
+| solves, and steps | 350 and 4,160 | 358 and 4,094 |
+| CPU, s | 129 | 139 |
+
+**The bytes** were back to those of 0.5.0, and so were they with 100 robots. The runs above had the second report, which [was undone](bugs/bug-robots-forgets-a-vehicle.md) afterwards. We take that for the 8%, but did not run it by itself.
+
+**The CPU** had one main cause, which grows with the fleet. To keep absent vehicles listed, every solve decoded the last four states of every robot, and tried to place each robot's report.
+Now a solve tries only the reports that are ahead of the path which it has used, newest first, and those of robots that it has never placed. It notes the others unread.
+
+| on one robot's disk from the main job, with four new states of each peer | after each solve, ms |
+| --- | --- |
+| 5d4befb8 | 319, 369, 381 |
+| decode only the newest report that can be placed | 155, 122, 177 |
+| and only if it is ahead of its path | 47, 37, 3 |
+
+The check that no evidence has left a belief also made NumPy calls for each robot. It took 8 to 32 ms there, and now takes under 1 ms.
+With all three changes, 24 real robots for 90 s took 4.3 s of CPU each, against 4.7 s for 0.5.0 on the same cores at the same time. That is one run, and too small a fleet to show the cause.
+
+**Wrong guesses.** The solves that `/v1/pose` now waits for are not in it, since the count of solves is the same. Formers and guarded inversions are each about 1% of the profile, or less.
+
+The main job was also starved. Its disks have 1,065 sums, where [a run with cores to spare](overload.md) had 381, and an engine that was 27 s behind sent that part of the shift after the stop.

@@ -29,9 +29,8 @@ None of these has been traced, and most were seen once or only read.
 - Search seed 9101017: `/v1/robots` puts a peer outside its error bars. Seed 3000 of `used-ids`: a newcomer with no tags is 10 m off just after a meeting.
 - Seed 400 of `new-drives` looks like a false alarm: just after a start, the status says that the robot listens, and not that it ignores its log.
 - A robot that is wiped and then retires never shares the end of its log, though `earlier/` has it. Its pending closures with another that retires stay out.
-- An unasked relay may also withhold the receipts of an unsound sum.
-- Evidence may leave a belief if its holder is killed between an increment and its next step, or if the owner restarted between two conditionals.
-- A record that is only removed, or a state that casts out a drive, may not expire the quick pose. An abrupt spin with no tag in view is not covered.
+- Evidence may leave a belief if its holder is killed [just as a sum is absorbed](bugs/bug-kill-before-a-former-is-noted.md), or if the owner restarted between two conditionals. Sixty runs of the detector with four restarts of owners each did not show the second.
+- The quick pose does not cover an abrupt spin with no tag in view.
 - A clone that drives on takes a parked original's id. `left_out` still lists `seq`s that count under a new id.
 - A larger fleet with a wrong tag size may use up the searches' allowance, and stall. One robot in six took 45% of it.
 - A late camera in 3D is missed when its log is played ten times as fast, and found at its own pace.

@@ -35,9 +35,10 @@ On seeds 101 to 110, which no fix had seen, the detector made 550 runs. They inc
 - Two, of one shift, were 13 mm off once a sum had brought three closures and no conditional had changed.
 - One was 100 m off, by [a fault of the solve](bugs/bug-loose-path-folds-the-map.md).
 
-The mine `stragglers` was added later. One of its first 12 runs was 17 mm off, and none lost anything. We did not trace that run.
+The mine `stragglers` was added later. One of its first 12 runs was 17 mm off, and none lost anything. That has [since been mended](bugs/bug-late-term-outruns-an-end-pin.md).
 
 ## What is left
 
 The errors of 13 to 20 mm seem to have one root, which the [first pin's](bugs/bug-opening-pin.md) is known to have: a term changes a conditional, and can arrive without it.
 Leaving such terms raw is exact, but makes records pile up. The cure that we would try next is to let a term name a record as a need. It would wait in a boundary, with a former in its place.
+That would not serve `recut-live-102`, where closures' forces change the conditionals of another robot than the term's owner. That robot may never hear that the term was added.
