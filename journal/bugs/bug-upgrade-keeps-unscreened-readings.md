@@ -4,8 +4,8 @@
 
 **Cause.** The [fix for late readings](bug-late-readings-skip-screening.md) screens only what is unissued. Those were in a raw piece already.
 
-**Fix.** The path's notes say whether its pieces are known to be screened. If they don't, the first step treats as unissued each reading in a raw piece that may have come after the piece was first cut (`path/stragglers.py`).
-The same step screens it and states the piece again, so it is never out of the evidence.
+**Fix.** The path's notes say whether its pieces are known to be screened. If they don't, the first step screens each reading in a raw piece that may have come after the piece was first cut (`path/stragglers.py`).
+If a verdict changes, the same step states the piece again, so it is never out of the evidence.
 
 **Not chosen.** Withdrawing each old piece would screen it too, but could then sum it, which is [retirement](../no-retirement.md).
 

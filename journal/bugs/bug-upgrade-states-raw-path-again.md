@@ -8,4 +8,8 @@ Before that fix the same folders settled in 8 s, with 5 s of CPU and 2.5 kB.
 
 **Cause.** `stragglers` suspects every reading that was posted after the step from its pose. Here that is all of them, so one step screens and states every raw piece again.
 
-**Open.** `test_an_upgrade_does_not_state_sound_raw_path_again` is an expected failure.
+**Fix.** A reading is suspected only if a cut could have come first: it was stored 30 poses or 1.25 s after its pose. A piece is stated again only if a verdict changes.
+
+**Limits.** A camera that was always later than that still has its raw path screened once more, though not flooded. A shorter pause, which only a client that posts several times a second can make, is not seen.
+
+**Test.** `test_an_upgrade_does_not_state_sound_raw_path_again`.

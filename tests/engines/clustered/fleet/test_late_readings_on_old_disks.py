@@ -11,7 +11,7 @@ from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import located
 from tests.engines.clustered.fleet.test_short_logs import closed, cut_short
 from tests.engines.clustered.fleet.test_tilts import tilted
-from tests.open_bugs import open_bug, open_bug_with_control, with_control
+from tests.open_bugs import open_bug, with_control
 
 
 def posted_late(log, poses=1):
@@ -45,7 +45,7 @@ def test_a_very_late_sighting_that_an_old_disk_has_hides_no_pose(trigger):
     assert poses_given(renumbered(log), 400) > 150, "poses are withheld"
 
 
-@open_bug_with_control("raw path is flooded again", "journal/bugs/bug-upgrade-states-raw-path-again.md")
+@with_control
 def test_an_upgrade_does_not_state_sound_raw_path_again(trigger):
     log = [replace(m, t=0.0) for m in posted_late(drive(2, 1500), int(trigger))]
     table = Table({0: log, 1: []}).rest()
