@@ -8,6 +8,6 @@
 
 **Not chosen.** The same rule for every pin. Each such reading makes a pin, whose window would then keep the next readings raw, all along the path. So a prior in the middle of summed path is not covered.
 
-**Cost.** A record and a conditional for each pose with a late reading, within about 100 poses of such a pin.
+**Cost.** A record and a conditional for each pose with a late reading, within about 100 poses of such a pin. Where closures keep pinning the newest poses, each piece ends in a raw step, and that is most late readings.
 
 **Test.** `stragglers-live-206` in `test_ended_contacts.py`. The runs `live 300`, `lossy 301` and `live 310` pass too.

@@ -24,6 +24,7 @@ TRIALS = [
     pytest.param(Trial("recut", "live", 102), marks=STALE_FORCE),
     Trial("sparse", "live", 105),
     Trial("stragglers", "live", 206),
+    Trial("stragglers", "gaps", 512),
 ]
 
 

@@ -42,7 +42,7 @@ def interleaved(
     current: Sequence[Item], absent: Set[PoseKey]
 ) -> Iterator[tuple[tuple[Item, ...], list[Item]]]:
     """The same, where conditionals that all fit the summed path don't form one chain."""
-    stated = {_factor(item).anchor: item for item in current}
+    stated = _newest_that_hang(current)
     for owner in sorted({robot for robot, _ in absent & stated.keys()}):
         chain = {pin: item for pin, item in sorted(stated.items()) if pin[0] == owner}
         by_given = defaultdict[tuple[PoseKey, ...], list[PoseKey]](list)
@@ -55,6 +55,19 @@ def interleaved(
                 by_given[_factor(chain[later]).poses].append(later)
         if made := [item for pin, item in chain.items() if item is not stated[pin]]:
             yield tuple(stated[pin] for pin in chain), made
+
+
+def _newest_that_hang(current: Sequence[Item]) -> dict[PoseKey, Item]:
+    """By pin. A version that is given a pin which has yet to come displaces no older one that can be used."""
+    stated, hung = dict[PoseKey, Item](), set[PoseKey]()
+    for item in sorted(current, key=lambda item: _factor(item).anchor):
+        pin = _factor(item).anchor
+        if hung.issuperset(_factor(item).poses):
+            stated[pin] = item
+            hung.add(pin)
+        elif pin not in hung:
+            stated[pin] = item
+    return stated
 
 
 @lru_cache(maxsize=1024)
