@@ -9,11 +9,10 @@ from driftmap.engines.clustered.path.cuts import LAG_POSES
 from driftmap.engines.clustered.path.issued import NONE, Issued, RawPiece
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.times import Times
-from driftmap.engines.clustered.schedule import FIRST_GAP_S
 from driftmap.model.arrays import Ints
 from driftmap.model.ranges import within
 
-_PAUSE_S = 1.25 * FIRST_GAP_S
+_PAUSE_S = 1.25  # A little under the gap that counts as one, if a client posts every second.
 
 
 def stragglers(store: Store, issued: Issued, times: Times, piece: RawPiece) -> Ints:
