@@ -51,7 +51,8 @@ In all 15 the position is nearer with the closure. I had guessed that the bound 
 | work out the lost path's pull from the difference of the two terms | Not built. It shows only in tags that the later path never saw, whose hold has faded below the terms' rounding |
 | **ask for 1.5 sigmas where no better pin may come** | 120119 and 120150 pass, and so do the first row above and closures of 1 mm among usual sensors |
 
-This moves a limit, and closes no family. At the very edge about one closure in seven leaves a pose beyond the promise, and the robot says "settled". Before, each of them was lost.
+This moves a limit, and closes no family. At the very edge a closure can leave a pose beyond the promise, and the robot says "settled". That is an open bug.
+By the bound it would be one in seven. A tester, a model, tuned 180 draws to that edge, and the worst was 1.05 mrad off. Before, each of those closures was left out.
 A robot that has had one life keeps the three sigmas, since its exact pin is on its way. So does the warning on raw path.
 
 The bound in 110051 [was mistaken](bugs/bug-drag-of-a-whole-pin.md). Schedule 9920025 is still refused, with a bound of 7.9 mm for a real error of 4.8.

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.table import Table
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise, go, stop
 from tests.verdicts.told import Told, played
 
@@ -21,7 +21,7 @@ def surging(seconds):
     return leg
 
 
-@open_bug_with_control(OFF_THE_BATCH, "what a log has lost is taken to touch only its last pose")
+@with_control
 def test_an_old_disk_gives_no_pose_whose_late_sightings_it_has_lost(trigger):
     mine = Mine(1, 40).hang_tags(5)
     mine.drive(0, [cruise(40, 1)], Wheels(0.01, 0.003), Camera(chance=0.5), hz=10)

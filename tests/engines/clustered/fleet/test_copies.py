@@ -6,6 +6,7 @@ from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.measurements import Survey
 from driftmap.model.messages import Change
 from tests.engines.clustered.drives import tag_at
+from tests.engines.clustered.fleet.contact import drop_standby
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import located
 
@@ -52,8 +53,10 @@ def test_a_copy_is_flooded_once_its_original_has_gone(monkeypatch):
     )
     table.kill(0)
     table.engine(1).absorb(Change([original], []))
+    drop_standby(table, 1)
     assert table.included(1)[1] == [[0, len(table.logs[1]) - 1]]
     table.engine(2).absorb(Change([original], []))
+    drop_standby(table, 2)
     assert table.included(2)[1] == [[0, copy[1] - 1], [copy[1] + 1, len(table.logs[1]) - 1]]
     table.run_for(30)
     assert copy in flooded(table)
