@@ -6,6 +6,6 @@
 
 **Cause.** `Departure` in `robot/departures.py` says where the moved drive began, but not where it ended. So `Succession` drops every copy from that `seq` on, even the part that the renamed disk never had, and even if the fleet has kept the drive under its old id.
 
-**Fix.** None yet.
+**Fix.** The note says where the moved log ends, and a copy that goes further is kept whole. Feeding it to the old id is then no repost, since the holders have refused that move.
 
 **Test.** `tests/fleet/test_old_backups_and_rough_maps.py::test_a_renamed_backup_costs_no_log_of_what_came_after_it`.

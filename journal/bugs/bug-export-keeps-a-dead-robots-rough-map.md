@@ -6,6 +6,6 @@
 
 **Cause.** `_in_agreement` in `fleet/results.py` teaches the leading robot only if the news moves a tag by four of its sigmas. The other paths have that news anyway, so the export mixes two maps.
 
-**Fix.** None yet.
+**Fix.** The tighter of the two robots' error bars decides whether the map has moved.
 
 **Test.** `tests/fleet/test_old_backups_and_rough_maps.py::test_a_dead_robots_backlog_brings_back_no_rough_prior`.

@@ -10,10 +10,10 @@ from driftmap.robot.sqlite_disk import LOG_FILE, read_log
 from tests.fleet.days import begin, drive, record, work
 from tests.fleet.test_export_choice import numbered
 from tests.fleet.test_export_of_stale_robots import live_and_exported, survey
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("the only log is lost", "A renamed backup counts as the whole drive.")
+@with_control
 def test_a_renamed_backup_costs_no_log_of_what_came_after_it(trigger, tmp_path):
     out, noon, whole = tmp_path / "out", tmp_path / "noon", drive(1, 40)
     with Fleet(robots=2, out=noon, speed=10) as fleet:
@@ -31,7 +31,7 @@ def test_a_renamed_backup_costs_no_log_of_what_came_after_it(trigger, tmp_path):
     assert longest == len(whole), "the only log is lost"
 
 
-@open_bug_with_control("the export is stale", "News within four sigmas does not move a dead robot's map.")
+@with_control
 def test_a_dead_robots_backlog_brings_back_no_rough_prior(trigger, tmp_path):
     first, second = drive(1), drive(2)[1:]
     first[0] |= {"value": [0.0, 2.0, 0.0], "sigma": [1.0, 1.0, 0.01]}

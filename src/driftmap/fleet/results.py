@@ -78,12 +78,14 @@ class _Belief:
         )
 
     def overturns(self, other: "_Belief") -> bool:
-        """Whether it has a landmark in the mine's frame outside that one's error bars."""
+        """Whether either has a landmark in the mine's frame outside the other's error bars."""
         ours, theirs = (x.landmarks.where(np.isin(x.landmarks.frames, MINE_FRAME)) for x in (self, other))
         _, own, rows = np.intersect1d(ours.ids, theirs.ids, return_indices=True)
         if not len(rows):
             return False
-        sigmas = np.sqrt(theirs.covariances[rows].diagonal(axis1=1, axis2=2))
+        sigmas = np.sqrt(
+            np.minimum(ours.covariances[own], theirs.covariances[rows]).diagonal(axis1=1, axis2=2)
+        )
         return bool((np.abs(ours.means[own] - theirs.means[rows]) > _OUTSIDE_SIGMAS * sigmas).any())
 
     def is_behind(self, other: "_Belief") -> bool:

@@ -20,11 +20,12 @@ _COMPARED = 512  # Measurements. Two drives may begin alike, at one dock or with
 class Departure(NamedTuple):
     robot: int  # The old id.
     first: int  # The first of its seqs that has moved.
-    checksums: list[int]  # Of those that follow.
+    end: int  # One more than the last.
+    checksums: list[int]  # Of those from the first on.
 
     @classmethod
-    def of(cls, robot: int, first: int, moved: Iterable[Measurement]) -> Self:
-        return cls(robot, first, _checksums(moved))
+    def of(cls, robot: int, first: int, end: int, moved: Iterable[Measurement]) -> Self:
+        return cls(robot, first, end, _checksums(moved))
 
     def is_of(self, drive: Iterable[Measurement]) -> bool:
         """Whether those measurements, from its first seq on, are the ones that have moved."""

@@ -61,7 +61,8 @@ def rename(folder: Path, new_id: int, engine: EngineFactory, first: int | None =
             with closing(SqliteDisk(draft, new_id)) as new:
                 farewell = copy_drive(robot, old, new_id, new, engine, life := secrets.randbits(32), first)
             renamed = Renamed.of(robot, old, farewell.move)
-            note_departure(folder, Departure.of(robot, renamed.first, _from(Log(old), renamed.first)))
+            end = renamed.acknowledged + renamed.shift + 1
+            note_departure(folder, Departure.of(robot, renamed.first, end, _from(Log(old), renamed.first)))
             old.close_log()
             if renamed.first:
                 kept.mkdir(exist_ok=True)

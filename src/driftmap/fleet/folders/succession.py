@@ -100,18 +100,23 @@ class Succession:
         worked = self._last.robots if self._last else self._logs
         return [robot for robot, log in self._logs.items() if log.past.unheld and robot in worked]
 
-    def _renamed_from(self, robot: int) -> int | None:
-        """The seq from which the copies of its log are of a drive that now has another id."""
+    def _renamed_from(self, robot: int, used: int) -> int | None:
+        """The seq from which the copies of its log are of a drive that now has another id.
+
+        A backup that was renamed has only a part of that drive, so the copies must stay.
+        """
         for gone in sorted(each for each in self._departures if each.robot == robot):
-            copies: list[Iterable[Measurement]] = [
-                itertools.islice(_readable(self._folder.earlier_disk(robot)), gone.first, None)
-            ]
-            if self._last and robot in self._last.robots:
-                copies.append(self._last.measurements(robot, gone.first))
             with suppress(DamagedLogError):
-                if any(map(gone.is_of, copies)):
+                has_more = gone.end < used and any(next(rest, None) for rest in self._copies(robot, gone.end))
+                if not has_more and any(map(gone.is_of, self._copies(robot, gone.first))):
                     return gone.first
         return None
+
+    def _copies(self, robot: int, first: int) -> Iterator[Iterator[Measurement]]:
+        """Of its log from that seq on: in `earlier/`, and in the last input."""
+        yield itertools.islice(_readable(self._folder.earlier_disk(robot)), first, None)
+        if self._last and robot in self._last.robots:
+            yield self._last.measurements(robot, first)
 
     def _read(self, robot: int) -> _Log:
         past = self._before.robots.get(robot) or Past()
@@ -123,7 +128,7 @@ class Succession:
                 )
             )
         used = max(self._used.get(robot, 0), past.used)
-        if (end := self._renamed_from(robot)) is not None:
+        if (end := self._renamed_from(robot, used)) is not None:
             seqs = tuple(min(seq, end) for seq in past.shift_seqs)
             past, used = Past(min(past.measurements, end), shift_seqs=seqs), min(used, end)
         held, flaw = (0, _differs(disk)) if robot in self._differing else _extent(disk, copy, end)
