@@ -6,6 +6,7 @@
 
 **Cause.** `/v1/joint` covers each rival's linear move, so that what two things share cancels between them. `/v1/poses` covers the largest move nearby, on every axis.
 
-**Fix.** None yet: it is open. Adding the second cover to joint answers would make distances within a map metres wide, though the conflict moves it as one piece.
+**Fix.** In a conflict, a joint answer gains whatever each pose's own answer has beyond it. As independent errors that would make distances within a map metres wide, though the conflict moves it as one piece.
+So it is added as one error that the poses share. The two covers remain, since carrying every rival to every pose of a long shift would cost too much.
 
-**Test.** `test_in_a_conflict_a_joint_answer_is_no_tighter_than_the_pose_alone`, in `tests/engines/clustered/fleet/test_every_route.py`, which is expected to fail.
+**Test.** `test_every_route_agrees_with_a_full_solve`, in `tests/engines/clustered/fleet/test_every_route.py`, which no longer skips conflicts. Its seed 1 showed the fault.

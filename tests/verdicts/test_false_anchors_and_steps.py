@@ -7,6 +7,7 @@ import pytest
 
 from driftmap.geometry import GROUPS
 from driftmap.robot.queries import JointQuery
+from tests.engines.clustered.fleet.test_calibration import converged
 from tests.open_bugs import open_bug, with_control
 from tests.outliers import worlds
 from tests.outliers.stories import belief_of
@@ -143,19 +144,29 @@ def test_a_heading_glitch_against_a_true_prior_is_covered(glitch):
     played(mine).require_covered()
 
 
-@pytest.mark.parametrize(
-    ("every", "false", "off_m"),
-    [(10, range(330, 400), 0.3), (10, range(100, 200), 0.25), (4, range(250, 400), 0.1), (4, range(0), 0.0)],
-    ids=["at the end", "in the middle", "each within its gate", "none"],
-)
-def test_a_run_of_false_fixes_is_rejected_or_covered(every, false, off_m):
+def with_fixes(every, false, off_m):
     mine = Mine(2, 60).hang_tags()
     mine.drive(0, [go(60, 1)], Camera(every=2), hz=10)
     for pose in range(10, 400, every):
         fix = mine.prior(0, pose, 0.03, 0.02)
         fix["false"] = pose in false
         fix["value"][1] += off_m * fix["false"]
-    told = played(mine)
+    return played(mine)
+
+
+@open_bug("robot 0 inflates", "the audit has no test for a run of priors")
+def test_the_audit_allows_the_cover_of_a_slight_run_of_fixes():
+    verdict = converged(with_fixes(4, range(250, 400), 0.1).table)
+    assert verdict.held, verdict.detail
+
+
+@pytest.mark.parametrize(
+    ("every", "false", "off_m"),
+    [(10, range(330, 400), 0.3), (10, range(100, 200), 0.25), (4, range(250, 400), 0.1), (4, range(0), 0.0)],
+    ids=["at the end", "in the middle", "each within its gate", "none"],
+)
+def test_a_run_of_false_fixes_is_rejected_or_covered(every, false, off_m):
+    told = with_fixes(every, false, off_m)
     told.require_covered()
     told.require_kept("pose_prior")
     if off_m != 0.1:
