@@ -31,6 +31,7 @@ Small fleet 2166 went from 147 sigma to 2.4.
 Of 100 seeded fleets with one knocked tag (`tests/verdicts/knocks.py`, seeds 40 to 139), 18 had a place over 6 sigma off, and 58 disputed the tag. Now 1 has, at 6.2 sigma, and 86 dispute it.
 Two of those were mended after I had seen them: trilateration moves the values of all of a rough tag's sightings to its one place, so the rejected ones seemed to be there too.
 My first two guesses, about how many arcs it takes, changed nothing.
+Of 100 fresh ones (140 to 239), one missed: a sharp camera's 11 sightings at a place 20 cm away were all rejected, and a place had to be 30 cm away. A nearer one now counts if four fifths of the rejected sightings are there.
 
 A solve of 400 robots' sound map (7,387 tags, 779 poses) spends about 5 ms of 420 on these tests and on those for [slips](suspect-steps.md), by a profile. Two alternate runs took 421 and 434 ms before, and 391 and 444 after.
 

@@ -65,7 +65,7 @@ def test_a_move_that_a_central_test_would_see_is_disputed(trigger):
 
 
 @pytest.mark.parametrize(
-    "seed", [20, 24, 35, 60, 129, *(pytest.param(x, marks=pytest.mark.long) for x in range(80, 120))]
+    "seed", [20, 24, 35, 60, 129, 220, *(pytest.param(x, marks=pytest.mark.long) for x in range(80, 120))]
 )
 def test_a_knock_is_covered_at_any_rate_and_with_any_camera(seed):
     told = played(mine := Knock.drawn(seed).mine())

@@ -260,7 +260,10 @@ class Resolution:
         for seen in (out[alike] for alike in batches(given.end_node[out])):
             landmark = int(given.end_node[seen[0]])
             for place in self._spots(seen, int(self.frames[landmark])):
-                is_apart = np.linalg.norm(self.values[landmark, :dim] - place.point) > NEAR_M
+                is_apart = float(np.linalg.norm(self.values[landmark, :dim] - place.point)) > NEAR_M
+                # A nearer place counts if it is no mere tail of a real sensor: nearly all of them are there.
+                is_whole = len(place.singles) >= max(DISPUTING, len(seen) - len(seen) // DISPUTING)
+                is_apart = is_apart or (is_whole and self._are_of_a_move(ints(place.singles)))
                 if is_apart and not self._is_a_misreading(landmark, place):
                     self.disputed.add(self._id(landmark))
                     self._second_places.append((landmark, place))
