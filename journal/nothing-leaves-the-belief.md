@@ -37,6 +37,15 @@ On seeds 101 to 110, which no fix had seen, the detector made 550 runs. They inc
 
 The mine `stragglers` was added later. One of its first 12 runs was 17 mm off, and none lost anything. That has [since been mended](bugs/bug-late-term-outruns-an-end-pin.md).
 
+Later runs, each on seeds that the code before it had not seen:
+
+| after the fix for | runs | failed |
+| --- | --- | --- |
+| the folded map | 67 of all mines | 2, by late sightings |
+| late sightings | 138 of all mines | 2 [lost one sighting](bugs/bug-newer-conditional-breaks-a-bridge.md), and 1 was 48 mm off by the first pin |
+| the same | 64 of five mines, with four restarts of owners each | 2 of `halting` were 10 and 13 mm off early on, probably by the first pin |
+| that lost sighting | 81 of `stragglers`, `recut`, `late` and `sparse` | none |
+
 ## What is left
 
 The errors of 13 to 20 mm seem to have one root, which the [first pin's](bugs/bug-opening-pin.md) is known to have: a term changes a conditional, and can arrive without it.

@@ -14,7 +14,7 @@ At 20 poses a second in 2D that is the first. At 3 poses a second, or if measure
 
 **Still open.** The first pose of a run is such a pin too. If measurements pause in the first seconds, and a contact ends just after the next term, a peer is 10 to 48 mm off, in about one run of `halting` in ten.
 The same rule mends it, but then even an unbroken 3D drive pays the cost above. We also tried it only where the first pose's correlation with the end of the path is over 0.05 ([the patch](../first-pin.patch)).
-That passed `halting-gaps-13` and 19 fresh runs. It did not land, since its raw step breaks the bound on raw pieces in `test_restarts_out_of_range_leave_only_lone_steps`, and the frozen schedules were not run with it.
+That passed `halting-gaps-13`, the run of 48 mm (`halting lossy 501`) and 19 fresh runs. It did not land, since its raw step breaks the bound on raw pieces in `test_restarts_out_of_range_leave_only_lone_steps`, and the frozen schedules were not run with it.
 A full fix needs an increment that can name a record as a need, so that it waits for the conditional. That would also remove the cost.
 
 **Tests.** The trials `bare` and `halting-gaps-5` of `test_ended_contacts.py`. `halting-gaps-13` is the open part.
