@@ -16,7 +16,7 @@ I printed what each failing robot held just before and after. There were two kin
 | the same, with a cap of 10,000 measurements | Not built. A bulk post onto an empty disk looks just like a second life among strangers. Eight such robots would flood 1 MB, which takes 80 s, and raw records are never summed |
 | keepers hold those measurements, and flood them as receipts | Not built. It would be exact, but comes as late as any receipt, and a backlog's copies take a minute to hand out. It is what I would try for the closures that still stay out |
 | bar a new sum while it costs anything | Not built. It does nothing for a sum that was in use and has grown (130089, 130323), or for records |
-| **answer from a copy of what was held before** | All 8 fresh schedules pass, and 15 of the 18 frozen ones, one of them only with [another fix](bugs/bug-short-log-forgets-its-withdrawn-path.md) |
+| **answer from a copy of what was held before** | All 8 fresh schedules pass, and 14 of the 18 frozen ones, one of them only with [another fix](bugs/bug-short-log-forgets-its-withdrawn-path.md) |
 
 The copy is `belief/standby.py`. It knows nothing of sums or pins, so it serves every order of arrival. To a robot it is as if the news had come a little later.
 Steps go by the newest belief, so receipts are flooded as before, and no datagram changes.
@@ -51,8 +51,9 @@ In all 15 the position is nearer with the closure. I had guessed that the bound 
 | work out the lost path's pull from the difference of the two terms | Not built. It shows only in tags that the later path never saw, whose hold has faded below the terms' rounding |
 | **ask for 1.5 sigmas where no better pin may come** | 120119 and 120150 pass, and so do the first row above and closures of 1 mm among usual sensors |
 
-This moves a limit, and closes no family. At the very edge a closure can leave a pose beyond the promise, and the robot says "settled". That is an open bug.
-By the bound it would be one in seven. A tester, a model, tuned 180 draws to that edge, and the worst was 1.05 mrad off. Before, each of those closures was left out.
+This moves a limit, and closes no family. A closure that is now used can leave a pose beyond the promise, and the robot says "settled". That is a regression, and is open.
+If the lost path pulls by 4.75 sigmas, a closure of 30 mm leaves the peer 1.47 mrad off, and one of 22 mm 1.55.
+At the guard's edge the bound makes it one draw in seven. A tester, a model, tuned 180 draws to that edge, and the worst was 1.05 mrad off. I kept the change, since before it each of those closures was lost or stalled the fleet.
 A robot that has had one life keeps the three sigmas, since its exact pin is on its way. So does the warning on raw path.
 
 The bound in 110051 [was mistaken](bugs/bug-drag-of-a-whole-pin.md). Schedule 9920025 is still refused, with a bound of 7.9 mm for a real error of 4.8.

@@ -1,4 +1,4 @@
-# One closure's relic keeps out the finer cuts of raw path
+# One closure's relic keeps out the finer cuts of raw path. Open
 
 **Found by** the fault search, in schedule 130318.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A closure to a dead robot was left only as a relic term, which rests on relic terms of its path. A choice without all the outdone relics lost that closure, so all of them stayed. That included raw pieces which had since been cut at the six pins.
 
-**Fix.** `evidence/outdone.py` also tries without the outdone raw path alone.
+**Tried, and undone.** `without_outdone` also chose without the outdone raw path alone, and kept the relic terms. All six closures were then used. But a settled robot had a moved tag 125 mm from the batch solution, which is worse.
+That tag moved in the middle of one summed piece, and the judge gave a sound tag beside it two places. I did not find why the finer cuts bring that out. The change is three lines, and is worth trying again once that is mended.
 
-**Test.** Case 130318 of `tests/virtual/test_minorities.py`. It now gets as far as another bug: a tag moved in the middle of one piece, and the judge gives a sound tag beside it two places.
+**Test.** Case 130318 of `tests/virtual/test_minorities.py`, as an expected failure.

@@ -8,4 +8,6 @@
 
 **Fix.** An owner's relics stay while one of its live closures' terms is out, and its live terms need a relic.
 
+**Still open** where no peer has heard the first terms before they are withdrawn, as at that schedule's own loss. Only the owner could keep them then, and it keeps no relics of its own terms.
+
 **Test.** `test_relics_stay_for_a_closures_term_that_is_withdrawn_just_after_them`.

@@ -6,7 +6,10 @@ from tests.open_bugs import open_violation
 from tests.virtual.test_search import cases_in, require_no_violation
 
 OPEN = {
-    130318: open_violation("converges", r"robot \d rejects about", "one term has a moved tag at both places"),
+    130318: open_violation(
+        "converges", r"robot \d lacks .* closure", "a relic keeps out raw path's finer cuts"
+    ),
+    130160: open_violation("shrinks", r"robot \d no longer has 2 ", "closures to a dead robot are withdrawn"),
 }
 
 

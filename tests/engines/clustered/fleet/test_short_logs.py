@@ -12,6 +12,7 @@ from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure, located
 from tests.engines.clustered.fleet.test_rough_pins import solved, two_logs
 from tests.engines.clustered.fleet.test_tilts import tilted, with_prior
+from tests.open_bugs import open_bug
 
 
 def cut_short(table, robot, pose):
@@ -82,7 +83,12 @@ def test_so_is_a_sharp_one_further_from_it(short):
     assert_exact(closed(short, 100, sigma=SHARP).rest())
 
 
-@pytest.mark.parametrize("scale", [2.0])
+@pytest.mark.parametrize("short", ["summed"], indirect=True)
+def test_so_is_a_sharp_one_at_the_end_of_summed_path_with_usual_sensors(short):
+    assert_exact(closed(short, 160, sigma=SHARP).rest(), 0.01, 0.001)
+
+
+@pytest.mark.parametrize(("short", "scale"), [("summed", 2.0), ("raw", 1.0)], indirect=["short"])
 def test_a_sharp_one_at_the_end_stalls_every_robot_and_is_listed_until_the_log_is_posted_again(short):
     table = closed(short, 160, sigma=SHARP)
     seq = len(table.logs[0]) - 1
@@ -92,20 +98,32 @@ def test_a_sharp_one_at_the_end_stalls_every_robot_and_is_listed_until_the_log_i
     table.rest().assert_exact()
 
 
+def two_worlds(sigma_m):
+    """Each has one closure of that sigma, at the end of a log whose lost part differs between them."""
+    logs = two_logs(0.008, located(280, 0, scale=2, step_m=0.02), most_sigmas=5)
+    tables = (Table({0: located(280, 1, scale=2, step_m=0.02), 1: log}).rest() for log in logs)
+    return [closed(cut_short(table, 1, 199), 199, sigma=[sigma_m, sigma_m, sigma_m / 5]) for table in tables]
+
+
+def error_rad(table):
+    return abs(table.engine(0).poses(199, 199, 1).means[0, 2] - solved(table.logs).poses(0).means[199, 2])
+
+
 def test_a_closure_stays_out_only_where_two_worlds_need_answers_too_far_apart():
-    """The two closures are on either side of the guard."""
-
-    def after(log, sigma_m):
-        table = cut_short(Table({0: located(280, 1, scale=2, step_m=0.02), 1: log}).rest(), 1, 199)
-        return closed(table, 199, sigma=[sigma_m, sigma_m, sigma_m / 5])
-
-    logs = two_logs(0.005, located(280, 0, scale=2, step_m=0.02), most_sigmas=3)
-    assert [after(log, 0.022).status(0).left_out for log in logs] == [[], []]
-    worlds = [after(log, 0.018) for log in logs]
+    for table in two_worlds(0.04):
+        assert table.status(0).left_out == []
+    worlds = two_worlds(0.018)
     assert all(table.status(0).left_out for table in worlds)
-    held = [solved({0: log}).landmarks().means for log in logs]
+    held = [solved({0: table.logs[1]}).landmarks().means for table in worlds]
     needed = [solved(table.logs).poses(0).means[199, 2] for table in worlds]
     assert np.abs(np.subtract(*held)).max() < 1e-4 and abs(np.subtract(*needed)) > 0.002
+
+
+@open_bug("it is settled, and off", "the guard allows for only 1.5 sigmas of what the lost path does")
+def test_a_closure_that_is_used_at_a_logs_end_leaves_a_settled_peer_right_in_both_worlds():
+    for table in two_worlds(0.03):
+        status = table.status(0)
+        assert status.left_out or not status.settled or error_rad(table) < 0.001, "it is settled, and off"
 
 
 def test_every_robot_says_so_if_the_map_hangs_by_raw_path_from_a_pose_near_the_logs_end(monkeypatch):

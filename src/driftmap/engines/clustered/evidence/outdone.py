@@ -20,10 +20,8 @@ def without_outdone(
         return found, relics
     suspects = [x for x in relics if x.rows and x.owner in owners]
     outdone = _outdone(suspects, live, choose(_less(relics, {*suspects})))
-    raw = {x for x in outdone if not x.shape}  # A closure's term that stays may rest on the other terms.
-    for some in filter(None, [outdone] if raw == outdone else [outdone, raw]):
-        if _uses_more(other := choose(fewer := _less(relics, some)), found):
-            return other, fewer
+    if outdone and _uses_more(other := choose(fewer := _less(relics, outdone)), found):
+        return other, fewer
     return found, relics
 
 
