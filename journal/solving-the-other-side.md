@@ -31,6 +31,7 @@ pays for up to three while an anchor is rejected, even if they find no tie.
 | **also wherever an anchor loses** | chosen. A rejected survey stands in for a hinge where a frame has none, which mended two mines at 1,018 and 417 sigma |
 | count any survey that comes back as a witness | three surveys tied with one that merely meant a disputed tag's other place. The dispute must now end, and the tag's sightings fit |
 | one selection for each anchor | nine separate drives with a conflict each used up the eight tries, and stalled the robot. Regions that nothing connects now share their selections |
+| try every survey that a local frame hangs from | with seven beacons and ranges alone, that used up the allowance and stalled the robot. More than a frame's worth check each other, and are not tried |
 | reject two surveys that fit once their labels are swapped | [a prior that faces backwards](bugs/bug-backward-prior-beats-two-surveys.md) has the same data. It is a tie |
 
 The made-up swing of a hinge's anchor is gone. The linear swing stays for doubtful steps, since a real log has many such conflicts, and a selection takes seconds there.

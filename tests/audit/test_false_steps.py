@@ -83,8 +83,15 @@ def holds(table, factor):
 
 @pytest.mark.parametrize(
     ("survey", "axis", "off_m", "excused"),
-    [(-1, 0, 3.0, True), (-1, 1, 3.0, True), (-1, 1, 50.0, False), (-3, 0, 3.0, False)],
-    ids=["along", "to the side", "too far", "before the stretch"],
+    [
+        (-1, 0, 3.0, True),
+        (-1, 1, 3.0, True),
+        (-1, 1, 50.0, False),
+        (-3, 0, 3.0, False),
+        (-1, 0, -80.0, False),
+        (-1, 1, 42.0, False),
+    ],
+    ids=["along", "to the side", "too far", "before the stretch", "far back", "no turn fits"],
 )
 def test_a_false_survey_excuses_wide_error_bars_only_if_a_slip_would_have_the_same_data(
     survey, axis, off_m, excused

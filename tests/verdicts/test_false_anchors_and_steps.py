@@ -144,6 +144,15 @@ def test_a_heading_glitch_against_a_true_prior_is_covered(glitch):
     played(mine).require_covered()
 
 
+def test_so_is_one_against_a_true_survey_far_beyond():
+    mine = Mine(1, 150, bend=0.01).hang_tags(last_m=10).hang_tags(first_m=38)
+    wheels = Wheels(slip=lambda t, step: np.add(step, [0, 0, 0.4]) if abs(t - 10) < 0.01 else None)
+    mine.drive(0, [go(150, 3)], wheels, hz=10)
+    mine.survey(len(mine.tags) - 2)
+    (told := played(mine)).require_covered()
+    assert told.finding().median_ratio > 1.5 and "inflates" not in converged(told.table).detail
+
+
 def with_fixes(every, false, off_m):
     mine = Mine(2, 60).hang_tags()
     mine.drive(0, [go(60, 1)], Camera(every=2), hz=10)

@@ -19,6 +19,7 @@ _STRAINED = 25.0  # In χ²: five sigmas, of the drift that the priors and surve
 _LEAST_REDUNDANCY = 1e-9
 _UNCHECKED, _UNLUCKY = 1e-6, 1e-5  # A redundancy; and how often a true slip fits worse.
 _LEAP_M, _AROUND = 0.25, 11  # From the median of so many steps, which follows a stop or a start.
+_DRIFT_M = 1.0  # Of a survey's distance from a step. Those that are sampled are further apart besides.
 _MOST_SLIP = 2.0  # In lengths of the path that no tag spans, of the robots that could have slipped.
 
 
@@ -69,7 +70,8 @@ def _slips(steps: Table, blind: Table, suspects: Suspects, solution: Solution) -
             turned = error[dim:] @ np.linalg.solve(covariance[dim:, dim:], error[dim:])
             is_shift = turned < gate(table, _UNLUCKY) * max(solution.fit, 1.0)
             is_shift &= np.linalg.norm(error[:dim]) < _MOST_SLIP * length_m
-            if is_shift or (_left_by_turns_m(anchor, places[moves_it], solution) < length_m).any():
+            most_m = length_m if kind is Kind.PRIOR else _DRIFT_M + length_m / max(moves_it.sum(), 1)
+            if is_shift or (_left_by_turns_m(anchor, places[moves_it], solution) < most_m).any():
                 yield error
 
 
@@ -79,7 +81,8 @@ def _left_by_turns_m(anchor: Factors, centres: Floats, solution: Solution) -> Fl
     if anchor.kind is Kind.PRIOR:
         return np.linalg.norm(group.to_local(stated, centres) - group.to_local(believed, centres), axis=1)
     stated_m, believed_m = (np.linalg.norm(centres - x[: group.dim], axis=1) for x in (stated, believed))
-    return np.abs(stated_m - believed_m)
+    is_narrow = np.linalg.norm(stated - believed[: group.dim]) < believed_m  # Some wide turn fits any survey.
+    return np.where(is_narrow, np.abs(stated_m - believed_m), np.inf)
 
 
 def sway_at_the_ends_m(log: Log, suspects: Suspects, solution: Solution, poses: Ints) -> Floats:

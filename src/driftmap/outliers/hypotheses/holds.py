@@ -75,7 +75,10 @@ class Holds:
         is_needed = np.bincount(part[held], points)[part[held]] - points < dim
         is_needed &= np.isin(part[held], part[nodes[nodes < len(part)]])
         is_hinge = np.isin(held, np.intersect1d(nodes, self._pairs[0]))
-        return [problem.claims[at] for at in anchors[is_needed | is_hinge].tolist()]
+        # Surveys that one local frame hangs from check each other, as an axle.
+        is_bare, axle = ~np.isin(held, self._ties), self.regions([])[held]
+        is_checked = is_bare & (np.bincount(axle, is_bare)[axle] > dim)
+        return [problem.claims[at] for at in anchors[(is_needed | is_hinge) & ~is_checked].tolist()]
 
     def regions(self, together: Iterable[Ints]) -> Ints:
         """By node: a label for all that claims, hinges or those sets join, but for the mine's own frame."""

@@ -13,7 +13,6 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.spatial import KDTree
-from scipy.spatial.distance import cdist
 
 from driftmap.gaussian import regular
 from driftmap.gaussian.factor import Claim, Kind
@@ -27,7 +26,7 @@ from driftmap.outliers.gating.growth import Growth
 from driftmap.outliers.gating.strain import Strained, freed_of, strained
 from driftmap.outliers.hypotheses.conflicts import NO_EFFECT
 from driftmap.outliers.structure import forest
-from driftmap.outliers.structure.trilateration import spread
+from driftmap.outliers.structure.trilateration import APART_M, spread
 
 # The prices of a false stretch. A stand or a slip ties with one prior or survey, and any other with two.
 STAND, SLIP, DRIVE = STEP, ANCHOR + TIE, 2 * ANCHOR + TIE / 2
@@ -135,8 +134,14 @@ def _is_slip(growth: Growth, stretches: Ints, failed: Ints) -> bool:
         return True
     # A turn keeps distances from its centre, which the linear test can't tell of a wide one.
     centres = values[backbone.given.end_node[ends], : group.dim]
-    stated_m, believed_m = (cdist(centres, points) for points in backbone.matched_points(values, failed))
-    turning = stretches[np.abs(stated_m - believed_m).max(axis=1) < lengths_m.sum()]
+    arms = np.stack(backbone.matched_points(values, failed))[:, None] - centres[:, None]
+    stated_m, believed_m = np.linalg.norm(arms, axis=3)
+    cosines = np.prod(arms, axis=0).sum(axis=2) / np.maximum(stated_m * believed_m, 1e-9)
+    # The true centre may be anywhere in the stretch. A prior has more room, as its heading tests it too.
+    most_m = np.where(
+        growth.candidates.rigid[failed], lengths_m.sum(), lengths_m[:, None] * (1 - cosines) / 2
+    )
+    turning = stretches[(np.abs(stated_m - believed_m) < most_m + APART_M).all(axis=1)]
     ways = np.diag(np.where(np.arange(group.dof) < group.dim, lengths_m.sum(), 2 * np.pi))
     return bool(len(turning)) and _mends(growth, turning, ways[None], opposed)
 
