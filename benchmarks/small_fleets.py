@@ -42,9 +42,9 @@ def outcome_of(trial: Trial) -> Outcome:
     signal.setitimer(signal.ITIMER_PROF, MOST_CPU_S)
     try:
         return trial.run()
-    except OutOfTime:
-        return Outcome(failures=[f"it took over {MOST_CPU_S} s of CPU"])
-    except Exception as error:
+    except (OutOfTime, Exception) as error:
+        if not signal.getitimer(signal.ITIMER_PROF)[0]:  # A kernel wraps the interruption in its own error.
+            return Outcome(failures=[f"it took over {MOST_CPU_S} s of CPU"])
         traceback.print_exc()
         return Outcome(failures=[f"it raised {error!r}"])
     finally:

@@ -66,6 +66,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Answering on a disk that is empty, damaged or slow](troubled-disks.md)
 - [A closure belongs to a drive by the evidence](closures-by-evidence.md)
 - [Who keeps an id](who-keeps-an-id.md)
+- [Two tellings of one path meet](joining-two-tellings.md)
 
 ## False measurements
 
@@ -90,6 +91,10 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Ties that no contest saw](ties-that-no-contest-saw.md)
 - [Strays, rough steps, long spins and short runs](strays-and-rough-steps.md)
 - [A survey that supersedes others](superseding.md)
+- [A conflict's other side is solved](solving-the-other-side.md)
+- [A sensor's error is covered by the weight of the evidence for it](weight-of-evidence.md)
+- [The steps beside a slip are covered by solving with them freed](suspect-steps.md)
+- [A moved tag is found by all its sightings together](moves-by-all-sightings.md)
 
 ## The solver
 

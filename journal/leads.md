@@ -28,14 +28,21 @@ None of these has been traced, and most were seen once or only read.
 
 - Search seed 9101017: `/v1/robots` puts a peer outside its error bars. Seed 3000 of `used-ids`: a newcomer with no tags is 10 m off just after a meeting.
 - Seed 400 of `new-drives` looks like a false alarm: just after a start, the status says that the robot listens, and not that it ignores its log.
-- A robot that is wiped and then retires never shares the end of its log, though `earlier/` has it. Its pending closures with another that retires stay out.
 - Evidence may leave a belief if its holder is killed [just as a sum is absorbed](bugs/bug-kill-before-a-former-is-noted.md), or if the owner restarted between two conditionals. Sixty runs of the detector with four restarts of owners each did not show the second.
 - The quick pose does not cover an abrupt spin with no tag in view.
 - A clone that drives on takes a parked original's id. `left_out` still lists `seq`s that count under a new id.
 - A larger fleet with a wrong tag size may use up the searches' allowance, and stall. One robot in six took 45% of it.
-- A late camera in 3D is missed when its log is played ten times as fast, and found at its own pace.
 - A slippery floor is slow because each solve drafts many pieces of path again, in `Path.drafts`, and not because of the search for outliers.
 - `export` waits 120 s for a robot that is paused on another machine.
 - The audit skips any leg for which `clearance` raises `InputError`, so a client that refused every leg would go unjudged.
 - In three recorded runs with true data, a status listed a conflict with no rival for some seconds. Each time it named a robot that stopped or reversed in that run.
 - After a restart in a fleet with closures and a lost disk, a robot was four times still `catching_up` when the tester stopped waiting, 10 to 20 s later. The cores were busy.
+- By reading, bags drop off-diagonal covariances, `Grid.taken` ignores offsets of height, and jittery odometry may pass for two publishers. A bag with one corrected and one moved mount gets a single verdict.
+- Detections that are broadcast again on a timer have counted repeatedly, and two detectors' lists have shared tags' ids.
+- A `rename --from` that was 50 too high left those measurements out.
+- A spin among position fixes cost a true fix, at 8.4 sigma. A moved tag with a false step was 32 sigma off. Before slips were covered by solving, those were 2.8 and 16.
+- Swapped labels with a rough camera gave sigmas of 33 m. A spin whose sightings came 20 s late disputed three sound tags.
+- In one virtual run, a settled listener had a tag 29 mm off, at 0.995 of the batch's sigma.
+- Closures of 10 cm stay out if their raw piece has a late sighting that an old disk has lost.
+- In 3D with ranges alone and no prior, a survey that was 1.7 m wrong was kept. Uneven gaps in pose ids can still change `_is_smooth`.
+- Stuck wheels among hundreds of ranges take 3 to 5 s a solve.

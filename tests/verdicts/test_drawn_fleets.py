@@ -1,0 +1,26 @@
+"""A quick part of `benchmarks/small_fleets.py`: the first light fleet of each kind."""
+
+from itertools import count
+
+import pytest
+
+from tests.open_bugs import open_bug
+from tests.verdicts.drawn.mistakes import KINDS
+from tests.verdicts.drawn.trial import Trial
+from tests.verdicts.told import MISSED
+
+OPEN = {"noisy_camera": open_bug(MISSED, "a camera that looks seldom is noisier than it states")}
+FIRSTS = [pytest.param(first, marks=OPEN.get(kind, ()), id=kind) for first, kind in enumerate(KINDS)]
+
+
+def is_light(rig):
+    """Keyframes and ranges stay raw, and take far longer."""
+    is_summed = rig.keyframe_steps == 1 and rig.camera != "ranges"
+    return is_summed and rig.robots * rig.shifts <= 2 and rig.hz <= 10 and rig.sightings_hz <= 15
+
+
+@pytest.mark.parametrize("first", FIRSTS)
+def test_a_drawn_fleet_covers_the_truth(first):
+    trial = next(each for each in map(Trial, count(first, len(KINDS))) if is_light(each.rig))
+    failures = trial.run().failures
+    assert not failures, f"{failures[0]}, in {trial}"
