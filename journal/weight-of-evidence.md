@@ -6,7 +6,7 @@ Printing each fit showed that only two were. Most were plain mistakes in the est
 ## How much of an unsure error to cover
 
 The posterior's second moment is p · (m mᵀ + C). Its C can't be used: with no evidence p is 1%, and that alone would double a blind drive's variance within 625 steps, by reckoning.
-So a share of the likeliest error is covered. At a chance of 5% it is about a half, which puts the error on a 95% interval.
+So a share of the likeliest error is covered. It is nearly whole once the chance is 5% beyond what noise commonly gives.
 
 | option | the pose after a minute of tags and 90 s without, in sigmas | sound robots |
 | --- | --- | --- |
@@ -14,12 +14,13 @@ So a share of the likeliest error is covered. At a chance of 5% it is about a ha
 | a share from the prior chance up, in sums too, scaled for a 2D ellipse | 4.9 | |
 | the same, scaled for an interval | 4.0 | 5.5% have a share at some time. One frozen drive drew 3.8 sigmas in its first span, and stayed 1.19 times too wide |
 | in raw pieces only | 4.8 | that drive passes |
-| **also in sums that are nearly all one robot's, by its raw path's share; from twice the prior chance up** | under 4.5 | 3% at some time, and 0.5% after 1,200 steps (4% and 0.8% of 120 drives in 3D) |
+| also in sums that are nearly all one robot's, by its raw path's share; from twice the prior chance up | under 4.5 | 3% at some time, and 0.5% after 1,200 steps (4% and 0.8% of 120 drives in 3D). In a frozen fleet of eight, a draw of 2.7 sigmas made a gap between two tags 1.19 times too wide |
+| **only where nothing is sighted, and 1.4 times as much** | under 4.5 | as many have a share, but it widens nothing among tags. That fleet passes |
 
 A term can never take its share back, and a raw piece can be issued again. For the second row we had put the share in a sum's third column of flaws, with a minus sign to tell it from one sure robot among many.
 
 Publishing each robot's latest share would cover sums too. It was not built. Of 400 sound robots a few would always publish after their last solve, and the whole fleet would solve again within its 30 s.
-So a robot with no raw path still covers its sums only once it is sure. Of 20 drives of 150 m at 3 m/s and 5 Hz with 0.1°/s, five were 8 to 10 sigma off. Their logs showed the bias by 2.0, 2.3, 2.7, 2.8 and 3.4 sigmas.
+So among tags an error is still covered only once its robot is sure. Of 20 drives of 150 m at 3 m/s and 5 Hz with 0.1°/s, five were 8 to 10 sigma off. That was with the share on all raw path. Their logs showed the bias by 2.0, 2.3, 2.7, 2.8 and 3.4 sigmas.
 
 ## Path that was summed too early
 
@@ -53,6 +54,8 @@ Most of that was each step's pace, worked out again for every variance. With tha
 
 ## What is left
 
+- A bias of ten sigmas a step can still cost a peer's prior: one of four seeds in virtual time, and one of three on real processes. The estimate was right, and we did not trace it.
+- Of over 240 sound drives with 30 m of tags and 70 without, three had a share. One had poses 1.28 times the batch's, which the audit fails.
 - A gyro's bias is taken to follow each step's sigma, and not its time.
 - Sums have no higher orders, so a scale of 6% against surveys leaves means 27 mm off the batch.
 - With ranges alone there is no fit, so only jitter is found. A late camera was 7.7 sigma off, and ranges that were 6% short 18 sigma.

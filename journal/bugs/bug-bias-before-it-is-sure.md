@@ -6,6 +6,6 @@
 
 **Cause.** The log showed the bias by 3.2 sigmas, and the robot covered nothing below about 4.
 
-**Fix.** A share of the error is covered, which grows with its chance. The pose is within 4 sigma. Sums count that share only through their author's raw path: see [the design](../weight-of-evidence.md).
+**Fix.** A share of the error is covered, which grows with its chance. The pose is within 4.5 sigma. Among tags the share doesn't count, and the bug is still open there: see [the design](../weight-of-evidence.md).
 
 **Test.** `test_a_minute_among_tags_has_a_gyros_bias_covered`.

@@ -8,5 +8,6 @@
 
 **Fix.** A span is first fitted with them in, and that stands if the errors and the steps' own jitter leave no fault. Jitter counts wherever anything is sighted. A published lag covers every pose. All seven fleets are within 3 sigma.
 At first a stuck step at the end of a fit passed for a lag, by 7 to 19 sigmas. So a step that has failed counts only with 16 on each side that have passed.
+A slip just as the tags went out of view did too, in frozen schedule 15200035. So tags that were not rejected must also span it and the next two steps, and it must be no leap.
 
 **Test.** `tests/verdicts/test_drawn_sensors.py`.

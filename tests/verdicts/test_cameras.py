@@ -5,6 +5,7 @@ import pytest
 from scipy.signal import lfilter
 
 from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.test_calibration import converged
 from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import (
     Camera,
@@ -118,5 +119,6 @@ def test_error_bars_allow_for_noise_that_lasts_from_look_to_look(trigger):
         errors = lfilter([(1 - correlation**2) ** 0.5], [1, -correlation], draws, axis=0)
         for each, error in zip(sightings, errors, strict=True):
             each["value"] = (each["value"] + error * each["sigma"]).tolist()
-    share = np.mean(played(mine).nearby_sigmas(range(20, 800, 20)) < 2.45)
+    share = np.mean((told := played(mine)).nearby_sigmas(range(20, 800, 20)) < 2.45)
     assert share > 0.8, f"{MISSED}: ellipses hold {share:.0%}"
+    assert converged(told.table).held and "inflates" in converged(told.table, 2.0).detail

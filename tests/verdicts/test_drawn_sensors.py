@@ -9,11 +9,12 @@ from driftmap.engines.clustered.path.calibrating import pool_at
 from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.calibration import LAG
+from tests.engines.clustered.fleet.test_calibration import converged
 from tests.open_bugs import open_bug
 from tests.verdicts.drawn.rigs import pick
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.mines import Camera, Mine, Wheels, go, there_and_back
-from tests.verdicts.told import EXCLUDED, MISSED, played
+from tests.verdicts.told import EXCLUDED, MISSED, REJECTED, played
 
 
 def pool_of(mine):
@@ -55,8 +56,26 @@ def test_an_error_of_ranges_alone_is_covered(seed):
     assert not failures, failures[0]
 
 
-@open_bug(MISSED, "a robot with no raw path covers its sums only once it is sure")
+@open_bug(MISSED, "among tags, an error is covered only once its robot is sure")
 def test_sums_cover_a_bias_that_is_likely_but_not_sure():
     mine = Mine(5, 150, bend=0).hang_tags(8)
     mine.drive(0, [go(150, 3)], Wheels(bias_deg_s=0.1), hz=5)
     played(mine).require_covered()
+
+
+@pytest.mark.long
+@open_bug(REJECTED, "the bias is found, but a peer's prior still loses")
+def test_a_bias_of_ten_sigmas_a_step_never_costs_a_prior():
+    mine = Mine(1, 60).hang_tags()
+    for robot, bias_deg_s in enumerate([0.3, 0]):
+        sensors = Wheels(sigma_rad=0.0001, bias_deg_s=bias_deg_s), Camera(every=5)
+        mine.drive(robot, there_and_back(60, 1.5), *sensors, hz=5, start_m=60 * robot, left_m=0.4 * robot)
+    played(mine).require_kept("pose_prior")
+
+
+@open_bug("robot 0 inflates", "its noise happens to look like a bias")
+def test_a_sound_robot_is_never_widened_beyond_its_last_tag():
+    mine = Mine(231, 160, bend=0.02).hang_tags(8, last_m=30)
+    mine.drive(0, [go(100, 1.5)], hz=10)
+    verdict = converged(played(mine).table)
+    assert verdict.held, verdict.detail

@@ -46,8 +46,8 @@ class Calibration(NamedTuple):
     errors: Floats
     yaw_sigma: float  # How well that error is known, over how well it is with no evidence.
     variance: float = 1.0  # Of the steps, over the stated.
-    # How much of the errors the error bars cover, by the weight of the evidence for them. The rest may well
-    # be noise, and counts only as far as other robots have errors.
+    # How much of the errors is covered away from tags, by the weight of the evidence. The rest may well be
+    # noise, and counts only as far as other robots have errors.
     share: float = 0.0
     since: int = 0  # The id of the first pose that it speaks for. Sensors may have changed at a break.
     jitter: int = 0  # With no tags to tell: the variance of the steps if their jitter is noise, or else nil.

@@ -1,8 +1,8 @@
 """Which of the errors that robots state of their own sensors count, and how far.
 
-A raw piece states the share of its owner's errors that the evidence bears out. A term could never take that
-back, so it says only whether its owner was sure. And the more of all path is surely biased, the likelier it
-is that the errors in the rest are real too.
+Where nothing is sighted an error grows without bound, so the share that the evidence bears out counts there.
+Among tags it counts once its owner is sure. And the more of all path is surely biased, the likelier it is
+that the errors in the rest are real too.
 """
 
 from typing import NamedTuple
@@ -33,11 +33,7 @@ def admitted(problem: Problem) -> Admitted:
     sure = float(max(of_sums, of_raw))
     least = min(sure / _COMMON, 1.0) ** 0.5
     is_sure = (flaws[:, 2] * held > 0) | (held == 0)  # Only a hindsight has a bias and no information.
-    shares = np.full(len(problem.claims), least)
-    for at in np.flatnonzero(problem.is_table).tolist():
-        if len(own := eras.get(problem.claims[at].author, [])) == 1 and not own[0].since:
-            shares[at] = max(own[0].share, least)
-    flaws[:, 0] *= np.where(is_sure, 1.0, shares.repeat(np.diff(problem.row_start)))
+    flaws[:, 0] *= np.where(is_sure, 1.0, least)
     return Admitted(flaws, _errors(problem, eras, least), eras, sure > 0, sure > _COMMON)
 
 
@@ -70,10 +66,16 @@ def _errors(problem: Problem, eras: dict[int, list[Calibration]], least: float) 
     """By claim: those of its anchor's era, with at least that share."""
     errors = np.zeros((problem.pose_count, len(likely_errors(problem.group))))
     erring = {robot: own for robot, own in eras.items() if least or any(each.share for each in own)}
-    if erring:
-        robots, poses = np.array([(robot % 2**63, pose) for robot, pose in problem.keys.poses]).T
-        for robot, own in erring.items():
-            nodes = np.flatnonzero(robots == robot)
-            for era in reversed(own):
-                errors[nodes[poses[nodes] >= era.since]] = era.errors * max(era.share, least)
-    return errors[problem.anchor]
+    if not erring:
+        return errors[problem.anchor]
+    robots, poses = np.array([(robot % 2**63, pose) for robot, pose in problem.keys.poses]).T
+    shares = np.zeros(problem.pose_count)
+    for robot, own in erring.items():
+        nodes = np.flatnonzero(robots == robot)
+        for era in reversed(own):
+            at = nodes[poses[nodes] >= era.since]
+            errors[at], shares[at] = era.errors, era.share
+    by_claim = shares[problem.anchor]
+    sighting = problem.end_claim[problem.end_node >= problem.pose_count]
+    by_claim[sighting] = by_claim[sighting] == 1
+    return errors[problem.anchor] * by_claim.clip(least)[:, None]

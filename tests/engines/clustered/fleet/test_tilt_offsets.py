@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from driftmap.model.measurements import Tilt
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_calibration import converged
@@ -51,5 +50,6 @@ def test_a_survey_of_the_wrong_height_is_not_taken_for_an_offset(pitch, tags):
     *true, last = surveys(log := askew((0, pitch)), tags)
     false = replace(last, value=np.add(last.value, [0, 0, 1]).tolist())
     table = Table({0: renumbered([*log, *true, false])}).rest()
-    lost = [m for m in rejected(table) if not (pitch and isinstance(m, Tilt))]
-    assert lost == table.logs[0][-1:] and not table.status(0).disputed and worst_sigmas(table) < 4.5
+    assert (
+        rejected(table) == table.logs[0][-1:] and not table.status(0).disputed and worst_sigmas(table) < 4.5
+    )

@@ -166,11 +166,17 @@ def noisy_spreads(window: Window, known: Calibration) -> Floats:
     return window.spreads + known.excess(window.spreads, of_steps)
 
 
+def covered_shifts(window: Window, known: Calibration) -> Floats:
+    """How far the errors move each pose. Among tags, only sure ones count."""
+    errors = known.covered_errors * (known.is_sure or not len(window.landmarks))
+    return Sensitivity(window.settled.fit).shifts(window.given, errors)
+
+
 def covering_spreads(window: Window, known: Calibration) -> Floats:
     """With all that the calibration does to each pose."""
     if known.is_sound:
         return window.spreads
-    shifts = Sensitivity(window.settled.fit).shifts(window.given, known.covered_errors)[..., None]
+    shifts = covered_shifts(window, known)[..., None]
     return noisy_spreads(window, known) + shifts @ shifts.mT
 
 

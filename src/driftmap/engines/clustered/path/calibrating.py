@@ -38,7 +38,7 @@ from driftmap.gaussian.calibration import LAG, Calibration, likely_errors
 from driftmap.gaussian.gate import gate
 from driftmap.geometry.group import TINY, times
 from driftmap.geometry.vertical import level_axes
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 
 _SPAN_S, _SPANS = 20.0, 8  # One fit takes about so long, and an estimate pools so many.
 _FEWEST_BLOCKS, _MOST_BLOCKS = 2, 10  # Of a span.
@@ -179,15 +179,24 @@ def _shown_between(store: Store, first: int, last: int, left_out: Ints, surely_o
         return []
     if len(left_out):
         whole = store.chain(first, last)
-        passed = np.cumsum(~among(left_out, whole.steps.seqs))  # At an end, a stuck step looks like a lag.
-        inner = whole.steps.seqs[np.minimum(passed, passed[-1] - passed) >= _FEWEST_STEPS]
-        blamed = np.append(inner, np.setdiff1d(whole.sightings.seqs, surely_out))
+        whole = whole.keeping(~among(surely_out, whole.sightings.seqs))
+        steps = whole.steps.seqs[_is_inner(whole, left_out) & ~screening.leaps(whole)]
+        blamed = np.append(steps, whole.sightings.seqs)
         if len(rest := np.setdiff1d(left_out, blamed)) < len(left_out):
             tried = [_shown_by(store, x, rest, is_blamed=True) for x in chains_of(store, first, last, rest)]
             if tried and all(tried):
                 return [*filter(None, tried)]
     found = (_shown_by(store, chain, left_out) for chain in chains_of(store, first, last, left_out))
     return [*filter(None, found)] or [_by_steps(store, store.chain(first, last))]
+
+
+def _is_inner(chain: Chain, left_out: Ints) -> Bools:
+    """By step. A false one looks like a lag where the chain ends, or the tags go out of view."""
+    passed, spanned = np.cumsum(~among(left_out, chain.steps.seqs)), screening.spanned(chain)
+    ahead = np.arange(len(spanned))[:, None] + np.arange(screening.SHORTEST_TRACK)
+    return (np.minimum(passed, passed[-1] - passed) >= _FEWEST_STEPS) & spanned.take(ahead, mode="clip").all(
+        axis=1
+    )
 
 
 def _by_steps(store: Store, chain: Chain) -> Shown:

@@ -36,7 +36,7 @@ _ASKEW_ODDS = 0.005  # Of an inclinometer, whatever the other sensors do.
 PRICE = gate(1, 1e-3)  # In χ²: of any variance but the stated, and of whatever the fits rule out.
 _LIKELY_RAD_S, _LIKELY_LAG_S = 0.0035, 0.045  # The sigmas of a gyro and a camera that are not calibrated.
 _SHORTEST_STEP_S, _LONGEST_STEP_S = 0.005, 2.0  # Beyond those, a log is played fast or has paused.
-_TAIL = 0.05  # An error with that chance is covered about so far that a 95% interval reaches it.
+_TAIL = 0.05  # A 95% ellipse can't leave out an error with that chance.
 
 Gap = tuple[tuple[int, int], float, float]  # Two tags, how far apart the camera has them, and its variance.
 
@@ -214,7 +214,7 @@ def _share(odds: Floats, prior: Floats) -> float:
         return 1.0
     if not (excess := chance - 2 * before) > 0:
         return 0.0
-    share = (2 * excess / _TAIL / gate(1, _TAIL)) ** 0.5
+    share = (excess / _TAIL) ** 0.5
     return min(int(share * SHARE_STEPS), SHARE_STEPS - 1) / SHARE_STEPS
 
 
