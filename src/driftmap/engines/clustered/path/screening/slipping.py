@@ -137,13 +137,21 @@ class Judged:
         return found
 
     def _is_paced(self, kept: int, out: int, jump: Floats) -> bool:
-        """Whether a tag's jump between those places would mostly go, at the pace beyond the kept one."""
+        """Whether a tag's jump between those places would mostly go, at some pace beyond the kept one.
+
+        The slip may have begun as far back as sightings can hide it.
+        """
         moves, way = self.chain.steps.values[:, : self.chain.group.dim], np.sign(out - kept)
-        between, beside = (moves[slice(*sorted([kept, max(x, 0)]))] for x in (out, 2 * kept - out))
-        if not len(beside):
-            return False
-        excess = way * (between - np.median(beside, axis=0)).sum(axis=0)
-        return bool(np.linalg.norm(jump - excess) < np.linalg.norm(jump) / 2)
+        far = kept - way * (abs(out - kept) + int(2 * self._hidden_steps))
+        between, beside = (moves[slice(*sorted([kept, max(x, 0)]))] for x in (out, far))
+        excesses = way * (between.sum(axis=0) - len(between) * beside)
+        return bool((np.linalg.norm(jump - excesses, axis=1) < np.linalg.norm(jump) / 2).any())
+
+    @cached_property
+    def _hidden_steps(self) -> float:
+        hidden_m = _HIDDEN_SIGMAS * float(np.median(self.chain.sightings.sigmas[:, 0]))
+        count = len(self.chain.steps)
+        return min(hidden_m / self._pace_m, count) if self._pace_m else count
 
     @cached_property
     def _may_go_on_unseen(self) -> bool:
@@ -161,9 +169,7 @@ class Judged:
     def _around(self, blamed: Bools) -> Bools:
         """With the steps on each side, until a tag has been seen at both ends of a way that hides no slip."""
         chain, suspect = self.chain.keeping(~self.is_out), blamed.copy()
-        hidden_m = _HIDDEN_SIGMAS * float(np.median(self.chain.sightings.sigmas[:, 0]))
-        count = len(blamed)
-        least = min(hidden_m / self._pace_m, count) if self._pace_m else count
+        count, least = len(blamed), self._hidden_steps
         tracks = [chain.seen_from[rows] for rows in batches(chain.tracks)]
         for first, stop in runs_in(blamed):
             before = min((_cleared(first - places[::-1], least) for places in tracks), default=np.inf)
