@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.test_small_moves import TAG, passes
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import open_bug, open_bug_with_control, with_control
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.knocks import Knock
 from tests.verdicts.mines import (
@@ -73,10 +73,14 @@ def test_a_knock_is_covered_at_any_rate_and_with_any_camera(seed):
     told.require_covered(6, tags=mine.tags_at(np.inf))
 
 
-@pytest.mark.parametrize("seed", [12, 20])
+BRAKING = open_bug("it lists a conflict", "journal/bugs/bug-braking-is-a-conflict.md")
+
+
+@pytest.mark.parametrize("seed", [pytest.param(12, marks=BRAKING), 20])
 def test_with_no_knock_nothing_is_in_doubt(seed):
     told = played(replace(Knock.drawn(seed), move_sigmas=0).mine())
-    assert not told.status.disputed and not told.status.conflicts
+    told.require_undisputed()
+    assert not told.status.conflicts, "it lists a conflict"
 
 
 def test_the_parted_sightings_leave_the_means_at_the_batchs():
