@@ -193,6 +193,11 @@ class Miscalibration:
             loads = np.column_stack([_lag_against_priors(solution, each) for each in late])
             self.moves = np.hstack([self.moves, solution.sigma.times(loads)])
 
+    @property
+    def leans(self) -> bool:
+        """Whether the claims in use show an inclinometer's offset."""
+        return self._lean is not None
+
     def marginals(self, noise_scale: float) -> Marginals:
         """For a belief that multiplies their sigmas by that scale."""
         plain, columns = (

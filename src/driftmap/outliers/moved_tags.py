@@ -37,7 +37,9 @@ _MOST_MOVED = 0.1  # Of the tags, besides one. More have a common cause.
 
 def select_despite_moves(problem: Problem) -> Selection:
     best = select_despite_bias(problem)
-    if best.are_places_one or not (moves := _moves_in(best)) or not effort.may_try("moves"):
+    if best.are_places_one or best.miscalibration.leans:  # The strain of either would pass for moves.
+        return best
+    if not (moves := _moves_in(best)) or not effort.may_try("moves"):
         return best
     ids = range(last := int(problem.keys.landmarks[-1]) + 1, last + len(moves))
     if ids[-1] > np.iinfo(np.int64).max:

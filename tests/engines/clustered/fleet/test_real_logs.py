@@ -5,10 +5,8 @@ import numpy as np
 from driftmap.audit.promises import INFLATED_RATIO
 from driftmap.formats import open_source
 from tests.engines.clustered.fleet.table import Table, logs_in
-from tests.open_bugs import open_bug
 
 
-@open_bug("poses are too wide", "one strained piece widens the whole map")
 def test_a_log_with_wrong_wheels_and_one_strained_spot_has_fair_error_bars(public_data):
     table = Table(logs_in(open_source(str(public_data / "landmarks" / "dlr.g2o.gz")))).rest()
     for finding in table.findings():

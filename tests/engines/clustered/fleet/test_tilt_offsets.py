@@ -43,6 +43,7 @@ def test_an_offset_that_only_surveys_show_is_covered():
 def test_such_an_offset_costs_no_survey_and_no_needless_width(offset, tags):
     table = Table({0: renumbered((log := askew(offset)) + surveys(log, tags))}).rest()
     assert not rejected(table) and worst_sigmas(table) < 4.5 and converged(table).held
+    assert not table.status(0).disputed
 
 
 @pytest.mark.parametrize(("pitch", "tags"), [(0, (0, 1, 2, 9)), (0.015, (0, 1, 2, 7, 9, 5))])
