@@ -65,3 +65,5 @@ Steps from one keyframe share their slips, so once one is rejected, the others a
 - Stuck wheels among hundreds of ranges cost a second selection, of 2 to 3 s, in each solve. Small fleet 3284 went from 335 sigma to 2.6, but 3424 only from 313 to 8.2.
 - With keyframe odometry the owner has no chain to fit, so only the judge's conflicts cover a spin.
   If all the steps from a keyframe are false, they outvote the true step into it, and that one pose is 27 sigma off.
+
+Among ranges alone, one pose inside a refuted stand is still 8 sigma off (small fleet 3424). [A patch](refuted-looks.patch) brings it under 5, but has had only 39 related tests.
