@@ -181,6 +181,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Trying to break retirement](breaking-retirement.md)
 - [Trying to break tilts, calibration, `supersedes` and the newest poses](breaking-tilts-and-poses.md)
 - [Trying to break joined sums, rejections by the map, and the wider calibration](breaking-joined-sums.md)
+- [Small fleets drawn from a seed](small-fleets.md)
 - [Narrower excuses for the judges](narrower-excuses.md)
 - [A check of the tighter judges](check-of-the-tighter-judges.md)
 - [A check of the changed verdicts, tests and judges](check-of-changed-verdicts.md)

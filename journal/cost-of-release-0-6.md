@@ -52,3 +52,29 @@ With all three changes, 24 real robots for 90 s took 4.3 s of CPU each, against 
 **Wrong guesses.** The solves that `/v1/pose` now waits for are not in it, since the count of solves is the same. Formers and guarded inversions are each about 1% of the profile, or less.
 
 The main job was also starved. Its disks have 1,065 sums, where [a run with cores to spare](overload.md) had 381, and an engine that was 27 s behind sent that part of the shift after the stop.
+
+## After those changes, and the new verdicts
+
+`underfold` with seed 39418, 200 robots, 60 s and `--settle 16` ran alternately on 32 idle cores of another machine. All six runs kept all five promises.
+
+| commit | settled, s | floor, s | CPU of the median robot, s | sent, MB | peak memory p50, MB |
+| --- | --- | --- | --- | --- | --- |
+| 85dd155d | 12.7 | 10.6 | 3.17 | 76.1 | 47 |
+| c077332d | 13.2 | 11.4 | 2.97 | 76.2 | 51 |
+| 85dd155d | 13.0 | 11.1 | 2.90 | 77.3 | 47 |
+| c077332d | 13.1 | 11.2 | 3.15 | 76.7 | 51 |
+| 85dd155d | 13.1 | 10.9 | 2.97 | 76.6 | 47 |
+| c077332d | 13.6 | 11.7 | 3.58 | 78.0 | 51 |
+
+By the medians that is 6% more CPU, which is within the spread of the runs. The worst pair has 21%.
+
+**The main job was worse all the same.** At e5714dca, with that seed and idle cores, no robot had settled after 45 s, and an engine was 163 s behind at the stop. So our guess that
+the tests beside it had cost the earlier run its promise is not borne out. Robots took 64 to 77 ms a robot-second from the second minute on, of the 80 that there are, where the earlier run took 52 to 66.
+
+The cause is not known. These speak against the new verdicts:
+
+- Eight robots for 100 s in virtual time took 30.4 s under a profiler, and 30.3 s at 5d4befb8, with the same 93 solves.
+- A warm solve of the saved disk of minute 15 took 429 ms, and 408 ms at 5d4befb8.
+- The radio relays and feeders, whose code had not changed, took 2.5 ms a robot-second, against 1.9 in the earlier run. So the machine was slower, or full cores slowed each other.
+
+But a cost that shows only with 400 robots, or with this seed, would escape the first two. Running 85dd155d on the same seed and machine would tell, and was not done.

@@ -47,3 +47,4 @@ None of these has been traced, and most were seen once or only read.
 - In 3D with ranges alone and no prior, a survey that was 1.7 m wrong was kept. Uneven gaps in pose ids can still change `_is_smooth`.
 - Stuck wheels among hundreds of ranges take 3 to 5 s a solve.
 - A repeated step from a keyframe raised a conflict in four of nine drives. By reading, `Lateness.note` takes the wrong end of a backward step.
+- With one false partial survey, seed 35 of `half_surveyed` misses the truth by 6.1 sigma.

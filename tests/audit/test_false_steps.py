@@ -54,7 +54,7 @@ def with_surveys_beyond(count, fault="slow", dim=2):
 
 
 def test_one_survey_may_lose_to_a_stretch_that_moved_its_tag_but_the_truth_is_still_missed(monkeypatch):
-    monkeypatch.setattr(selection, "rivals_of", lambda growth: [])
+    monkeypatch.setattr(selection, "rivals_of", lambda growth: ([], np.empty(0, np.int64)))
     [fault] = faults(with_surveys_beyond(1, "slide"))
     assert "true positions" in fault
 

@@ -70,7 +70,8 @@ def half_surveyed(seed, false_count):
     [
         (12, 0),
         (50, 1),
-        pytest.param(38, 1, marks=open_bug(REJECTED, "a second placing fits nearly as well, so all go")),
+        (38, 1),
+        pytest.param(51, 1, marks=open_bug(REJECTED, "the false survey takes all the true ones with it")),
     ],
 )
 def test_true_ones_are_kept_where_only_lone_sightings_hold_some_of_their_tags(seed, false_count):
