@@ -1,4 +1,5 @@
 import os
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -6,6 +7,7 @@ from hypothesis import settings
 
 from driftmap.system.cores import core_count
 from tests.open_bugs import open_schedules
+from tests.ports import HOST, robot_port
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # As the command does, before NumPy loads.
 settings.register_profile("quick", derandomize=True, deadline=None, max_examples=50, database=None)
@@ -41,6 +43,13 @@ def pytest_xdist_setupnodes():
 
     for engine in BUILT_IN:
         warm_up(engine)
+
+
+@pytest.fixture
+def free_address():
+    """Gives addresses for robots' radios, which stay free until the test ends."""
+    with ExitStack() as stack:
+        yield lambda: (HOST, stack.enter_context(robot_port()))
 
 
 @pytest.fixture(scope="session")

@@ -1,7 +1,6 @@
 """The commands that look at a fleet or prepare its input, and what all commands say to bad input."""
 
 import json
-import socket
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -66,9 +65,8 @@ def test_a_printed_scenario_converts_to_a_recording_of_the_same_shift(command, t
     assert list(open_source(tmp_path / "saved").measurements(1)) == list(original.measurements(1))
 
 
-def test_two_robots_started_alone_share_their_evidence(tmp_path):
-    with ExitStack() as held:
-        ports = [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in "ab"]
+def test_two_robots_started_alone_share_their_evidence(free_address, tmp_path):
+    ports = [free_address()[1] for _ in "ab"]
     with ExitStack() as running:
         for robot, (port, peers_port) in enumerate([ports, ports[::-1]]):
             place = "--port", port, "--peer", f"{1 - robot}=127.0.0.1:{peers_port}"

@@ -5,8 +5,7 @@ from contextlib import ExitStack
 import pytest
 
 from driftmap.client import RobotClient, RobotError
-from driftmap.robot.process import reserve_port
-from tests.fleet.support import corridor, driftmap, entries, eventually, read_json, start
+from tests.fleet.support import corridor, driftmap, entries, eventually, finish, read_json, start
 
 SHIFT = "demo", "--speed", 5, "--settle", 15, "--set", "duration_s=10", "--set", "mine.length_m=400"
 
@@ -27,13 +26,14 @@ def test_the_control_room_holds_both_shifts_though_the_radios_and_the_fleet_chan
     assert room["evidence"] == vehicle["evidence"] and not room["poses"]
 
 
-def test_a_relay_with_no_simulator_joins_two_robots_that_name_only_it(tmp_path):
+def test_a_relay_with_no_simulator_joins_two_robots_that_name_only_it(free_address, tmp_path):
     with ExitStack() as stack:
-        ports = [stack.enter_context(reserve_port()).getsockname()[1] for _ in range(3)]
+        ports = [free_address()[1] for _ in range(3)]
         for robot, port in enumerate(ports):
             how = ["--peer", f"0=127.0.0.1:{ports[0]}"] if robot else ["--relay"]
             process = start("robot", robot, "--folder", tmp_path / str(robot), "--port", port, *how)
-            stack.callback(stack.enter_context(process).kill)
+            stack.callback(lambda process: print(finish(process)), process)
+            stack.callback(process.kill)
         relay, one, other = (stack.enter_context(RobotClient(f"http://127.0.0.1:{port}")) for port in ports)
         one.post(corridor(0.0, 10))
         eventually(lambda: len(other.map().ids) == 10)

@@ -1,5 +1,4 @@
 import os
-import socket
 import subprocess
 import sys
 import time
@@ -76,12 +75,9 @@ def robot(launch):
 
 
 @pytest.fixture
-def pair(launch):
+def pair(free_address, launch):
     """Two robots with no relay, each given the other's UDP address."""
-    with socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(type=socket.SOCK_DGRAM) as other:
-        one.bind(("127.0.0.1", 0))
-        other.bind(("127.0.0.1", 0))
-        addresses = [one.getsockname(), other.getsockname()]
+    addresses = [free_address(), free_address()]
     robots = [launch(i, udp_port=addresses[i][1], peers={1 - i: addresses[1 - i]}) for i in (0, 1)]
     for real in robots:
         real.status_when(lambda status: status.peers)

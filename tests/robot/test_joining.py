@@ -16,12 +16,6 @@ GREETING, CRY, FRAME = GREETER.poll(0.0)[0][1], GREETER.cry(b"news"), bytes([SES
 HERE, THERE, ELSEWHERE = (("127.0.0.1", port) for port in (1, 2, 3))
 
 
-def free_address():
-    with socket.socket(type=socket.SOCK_DGRAM) as udp:
-        udp.bind(("127.0.0.1", 0))
-        return udp.getsockname()
-
-
 def test_an_old_greeting_from_another_address_gets_a_greeting_and_nothing_else():
     book = AddressBook(0, {})
     book.hear(Sender(1, 7, "fresh"), HERE, 0.0)
@@ -55,7 +49,7 @@ def test_two_peers_with_one_id_are_named_and_the_list_of_the_refused_is_short_an
     assert not book.destinations(5, GREETING, 3.0)
 
 
-def test_a_new_robot_and_one_at_a_new_address_need_only_name_one_that_runs(launch):
+def test_a_new_robot_and_one_at_a_new_address_need_only_name_one_that_runs(free_address, launch):
     first = launch(0, udp_port=(address := free_address())[1], fleet_key="key")
     new = launch(1, peers={0: address}, fleet_key="key")
     first.status_when(lambda status: status.peers == [1])
@@ -66,7 +60,9 @@ def test_a_new_robot_and_one_at_a_new_address_need_only_name_one_that_runs(launc
     assert (status.reason, status.refused, first.client.status().refused) == ("", [], [])
 
 
-def test_a_robot_with_another_key_or_a_used_id_is_named_and_says_whom_it_misses(launch, tmp_path):
+def test_a_robot_with_another_key_or_a_used_id_is_named_and_says_whom_it_misses(
+    free_address, launch, tmp_path
+):
     first = launch(0, udp_port=(address := free_address())[1], fleet_key="key")
     stranger = launch(7, udp_port=(its := free_address())[1], peers={0: address}, fleet_key="another")
     status = first.status_when(lambda status: status.refused and status.settled)
@@ -77,7 +73,7 @@ def test_a_robot_with_another_key_or_a_used_id_is_named_and_says_whom_it_misses(
     first.status_when(lambda status: "two running robots have this id" in status.reason)
 
 
-def test_old_datagrams_from_another_address_draw_none_of_a_silent_peers_session(launch):
+def test_old_datagrams_from_another_address_draw_none_of_a_silent_peers_session(free_address, launch):
     with socket.socket(type=socket.SOCK_DGRAM) as tape:
         tape.bind(("127.0.0.1", 0))
         tape.settimeout(60)

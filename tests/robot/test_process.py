@@ -260,17 +260,16 @@ def test_a_robot_speaks_to_its_relay_in_envelopes(launch):
     assert set(addresses) == {4, 9}
 
 
-def test_a_robot_whose_archive_is_damaged_while_it_runs_starts_again_without_it(launch, tmp_path):
+def test_a_robot_whose_archive_is_damaged_while_it_runs_starts_again_without_it(
+    free_address, launch, tmp_path
+):
     records = [Record(5, 0, i, i, 0, bytes(1000)) for i in range(6000)]
     (tmp_path / "robot0").mkdir()
     with closing(SqliteArchive(path := tmp_path / "robot0" / "archive.sqlite")) as archive:
         for i, record in enumerate(records):
             archive.put(Held(record, 1, 63 * (i + 1)))
         archive.advance((5, 1), 63 * len(records))
-    with socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(type=socket.SOCK_DGRAM) as other:
-        one.bind(("127.0.0.1", 0))
-        other.bind(("127.0.0.1", 0))
-        addresses = [one.getsockname(), other.getsockname()]
+    addresses = [free_address(), free_address()]
     robot = launch(0, udp_port=addresses[0][1], peers={1: addresses[1]})
     robot.client.post(drive(10))
     life = robot.client.status().belief_version.split(":")[0]

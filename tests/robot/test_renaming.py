@@ -4,7 +4,6 @@ import itertools
 import multiprocessing
 import os
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -15,11 +14,11 @@ from msgspec.structs import replace
 
 from driftmap.client import RobotClient, RobotError
 from driftmap.engines.clustered import ClusteredEngine
-from driftmap.robot.process import reserve_port
 from driftmap.robot.renaming import rename
 from driftmap.robot.sqlite_disk import SqliteDisk, owner_of, read_log
 from tests.engines.clustered.fleet.table import renumbered
 from tests.engines.clustered.fleet.test_new_disks import drive, later
+from tests.ports import robot_port
 
 FIRST, SECOND, KEPT = drive(200, 1), later(drive(150, 5, 30.0), 60.0, poses=1000), 301
 
@@ -43,14 +42,7 @@ def held(client):
 
 class Robots(ExitStack):
     def port(self):
-        while True:
-            port = self.enter_context(reserve_port()).getsockname()[1]
-            with socket.socket(type=socket.SOCK_DGRAM) as udp:
-                try:
-                    udp.bind(("127.0.0.1", port))
-                    return port
-                except OSError:
-                    continue
+        return self.enter_context(robot_port())
 
     def start(self, robot, folder, port, **peers):
         named = [f"--peer={name[1:]}=127.0.0.1:{at}" for name, at in peers.items()]
