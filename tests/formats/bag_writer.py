@@ -13,6 +13,7 @@ OPTICAL = np.array([0, 0, 0, -0.5, 0.5, -0.5, 0.5])
 TYPES = {
     "wall_tags/msg/Found": "int32[] id\ngeometry_msgs/Pose pose",
     "wall_tags/msg/FoundArray": "std_msgs/Header header\nwall_tags/Found[] detections",
+    "wall_tags/msg/Rated": "std_msgs/Header header\nint32[] id\ngeometry_msgs/PoseWithCovariance pose",
     "tf2_msgs/msg/TFMessage": "geometry_msgs/TransformStamped[] transforms",
 }
 
@@ -31,7 +32,7 @@ class Message:
     child: str
     value: np.ndarray
     late_s: float = 0.002
-    variances: tuple | None = None
+    variances: tuple | None = None  # Six, or a whole covariance.
     ids: tuple | None = None
     stamp_off_s: float = 0.0  # How wrong the clocks are.
     log_off_s: float = 0.0
@@ -117,12 +118,17 @@ def built(store, each, is_ros1):
     header = make("std_msgs/Header", *[0] * is_ros1, stamp, each.parent)
     turn = make("geometry_msgs/Quaternion", *each.value[3:])
     placed = make("geometry_msgs/Pose", make("geometry_msgs/Point", *each.value[:3]), turn)
+    stated = np.array(each.variances or (), float)
+    covariance = np.diag(stated).ravel() if len(stated) == 6 else stated
+    if each.ids and each.variances:
+        placed = make("geometry_msgs/PoseWithCovariance", placed, covariance)
+        return make("wall_tags/Rated", header, np.array(each.ids, np.int32), placed)
     if each.ids:
         found = make("wall_tags/Found", np.array(each.ids, np.int32), placed)
         return make("wall_tags/FoundArray", header, [found])
     if each.variances:
         still = make("geometry_msgs/Twist", *[make("geometry_msgs/Vector3", 0.0, 0.0, 0.0)] * 2)
-        twist = make("geometry_msgs/TwistWithCovariance", still, np.diag(each.variances).ravel())
+        twist = make("geometry_msgs/TwistWithCovariance", still, covariance)
         placed = make("geometry_msgs/PoseWithCovariance", placed, np.zeros(36))
         return make("nav_msgs/Odometry", header, each.child, placed, twist)
     moved = make("geometry_msgs/Transform", make("geometry_msgs/Vector3", *each.value[:3]), turn)

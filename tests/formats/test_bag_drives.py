@@ -215,7 +215,7 @@ def test_odometry_that_is_reset_to_zero_is_a_break(tmp_path):
 def test_a_detector_may_list_its_tags_in_another_frame_and_each_counts_once(tmp_path, frame, tags):
     def listed(each):
         sensor = drive.camera if frame == "base_link" else SPACE.compose(drive.at(each.t), drive.camera)
-        value = SPACE.compose(sensor, each.value)
+        value = SPACE.compose(sensor, each.value) + 1e-9 * each.t  # No two pictures agree to the last digit.
         return each.but(topic="/found", parent=frame, ids=(int(each.child[-1]),), value=value)
 
     own = (drive := Drive(0)).messages()

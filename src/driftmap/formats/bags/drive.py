@@ -8,15 +8,21 @@ import numpy as np
 from driftmap.formats.bags.frames import Body
 from driftmap.formats.bags.messages import TIME, Contents
 from driftmap.formats.bags.namespaces import of_one_robot
-from driftmap.formats.bags.odometry import Stretch, find_odometry, is_variance, stretches_of
+from driftmap.formats.bags.odometry import Stretch, find_odometry, stretches_of
 from driftmap.formats.bags.settings import SPACE, Note, Settings
-from driftmap.formats.bags.sightings import Seen, each_once, own_detections, sightings_of
+from driftmap.formats.bags.sightings import (
+    Seen,
+    each_once,
+    own_detections,
+    require_one_numbering,
+    sightings_of,
+)
+from driftmap.formats.bags.variances import is_variance, scatter_m
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
 _LEAST_SIGMA_M = 0.02  # A camera repeats some of its error, which no scatter shows.
 _UNDRIFTED_S = 10.0  # Over longer, the odometry's drift may pass for a move of the sensor.
-_MEDIAN_OF_NORMAL = 0.6745
 _Z_DOWN, _OPTICAL = np.array([0, 0, 0, 1.0, 0, 0, 0]), np.array([0, 0, 0, -0.5, 0.5, -0.5, 0.5])
 # By a word in its name, a frame's pose in one whose x is ahead and whose z is up.
 _AXES = {"ned": _Z_DOWN, "frd": _Z_DOWN, "optical": _OPTICAL}
@@ -73,9 +79,8 @@ class Drive:
         """Of its sightings."""
         if settings.sigma_m is not None:
             return [np.full(len(seen.points), settings.sigma_m) for seen in self.sightings]
-        moves = np.abs(np.vstack([np.empty((0, 3)), *(np.diff(x.points, axis=0) for x in self.sightings)]))
-        scatter_m = np.median(moves, axis=0).max() / _MEDIAN_OF_NORMAL / np.sqrt(2) if len(moves) else 0.0
-        sigma_m = max(round(scatter_m, 3), _LEAST_SIGMA_M)
+        moves = np.vstack([np.empty((0, 3)), *(np.diff(x.points, axis=0) for x in self.sightings)])
+        sigma_m = max(round(scatter_m(moves) / np.sqrt(2), 3), _LEAST_SIGMA_M)
         if not all(is_variance(seen.variances).all() for seen in self.sightings):
             advice = "set sigma_m if you know better"
             note(f"tags state no noise, so by their scatter it is {sigma_m:g} m; {advice}")
@@ -86,7 +91,7 @@ def _axes_of(frame: str) -> Floats | None:
     return next((_AXES[word] for word in frame.lower().split("_")[1:] if word in _AXES), None)
 
 
-def _steadier(as_corrected: list[Seen], as_moved: list[Seen], frames: str) -> list[Seen]:
+def _has_moved(as_corrected: list[Seen], as_moved: list[Seen], frame: str) -> bool:
     """A new static transform corrects the old, or follows a real move. Only one of those keeps tags still."""
     pairs = ((a, b) for a in as_corrected for b in as_moved if (a.stream, a.stretch) == (b.stream, b.stretch))
     they_differ, jumps_m = False, []
@@ -96,14 +101,14 @@ def _steadier(as_corrected: list[Seen], as_moved: list[Seen], frames: str) -> li
         across = np.diff(apart_m > 1e-9) & (np.diff(pair[0].rows[:, TIME]) <= _UNDRIFTED_S)
         jumps_m.append([np.linalg.norm(np.diff(seen.points, axis=0)[across], axis=1) for seen in pair])
     if not they_differ:
-        return as_corrected
+        return False
     if_corrected_m, if_moved_m = np.hstack(jumps_m)
     if not len(if_moved_m):
         raise InputError(
-            f"/tf_static gives {frames} another pose during the drive, and no tag is seen just before and "
+            f"/tf_static gives {frame} another pose during the drive, and no tag is seen just before and "
             "after. If the first pose was wrong, set sensor_offset. If the sensor was moved, cut the bag"
         )
-    return as_moved if if_moved_m.sum() < if_corrected_m.sum() else as_corrected
+    return bool(if_moved_m.sum() < if_corrected_m.sum())
 
 
 def _body_of(contents: Contents, base: str, fixed: str, settings: Settings) -> Body:
@@ -127,9 +132,13 @@ def drive_of(contents: Contents, settings: Settings, note: Note) -> Drive:
     body = _body_of(contents, base, fixed, settings)
     detections = own_detections(contents.detections, body, note)
     sightings = [*sightings_of(detections, body, stretches, settings, note)]
-    if (remounted := body.remounted(contents.mounts)).remounts:
-        as_moved = [*sightings_of(detections, remounted, stretches, settings, note)]
-        sightings = _steadier(sightings, as_moved, " and ".join(remounted.remounts))
+    for frame, mounts in body.changed(contents.mounts).items():
+        as_moved = [
+            *sightings_of(detections, moved := body.remounted(frame, mounts), stretches, settings, note)
+        ]
+        if _has_moved(sightings, as_moved, frame):
+            body, sightings = moved, as_moved
+    require_one_numbering(sightings, detections, stretches)
     sightings = each_once(sightings, body)
     if detections and not sightings:
         raise InputError(

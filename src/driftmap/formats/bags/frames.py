@@ -28,9 +28,7 @@ class Body:
         self._parents: dict[str, str] = {}
         self._rows: dict[str, Floats] = {}
         self._streams: dict[str, Stream] = {}
-        self.remounts: dict[
-            str, Floats
-        ] = {}  # By bolted frame: its poses, each of which holds until the next.
+        self._remounts: dict[str, Floats] = {}  # By bolted frame: poses, each of which holds until the next.
         # A frame that is given two parents has the one that it is given more often.
         for stream, listed in sorted(transforms.items(), key=lambda item: len(item[1])):
             if (is_given := is_pose(rows := np.array(listed))).any():
@@ -39,15 +37,17 @@ class Body:
         *line, top = self._ancestry(base)
         self._root = next(filter(self._is_free, line), top)
 
-    def remounted(self, mounts: Mapping[Stream, list[Row]]) -> "Body":
-        """The same, if each static transform holds from when it was published, and not for the whole bag."""
-        body = copy.copy(self)
+    def changed(self, mounts: Mapping[Stream, list[Row]]) -> dict[str, Floats]:
+        """By frame, the static transforms that were published with several poses."""
         listed = {
             name: np.array(mounts[stream]) for name, stream in self._streams.items() if stream in mounts
         }
-        body.remounts = {
-            name: x[is_pose(x)] for name, x in listed.items() if np.ptp(x[:, POSE], axis=0).any()
-        }
+        return {name: x[is_pose(x)] for name, x in listed.items() if np.ptp(x[:, POSE], axis=0).any()}
+
+    def remounted(self, frame: str, mounts: Floats) -> "Body":
+        """The same, if each of those holds from when it was published, and not the last for the whole bag."""
+        body = copy.copy(self)
+        body._remounts = self._remounts | {frame: mounts}
         return body
 
     @property
@@ -91,7 +91,7 @@ class Body:
     def _in_root(self, frame: str, seen: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
         poses, line = np.tile(SPACE.identity(), (len(seen), 1)), self._ancestry(frame)
         for name in line[: line.index(self._root)]:
-            rows = self.remounts.get(name, self._rows[name])
+            rows = self._remounts.get(name, self._rows[name])
             if self._moves(name):
                 own = Track.of(on_the_clock(rows)).at(seen[:, TIME])
             else:

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from driftmap.formats.bags.settings import Settings
+from driftmap.formats.bags.variances import of_a_position, of_speeds
 from driftmap.model.errors import InputError
 
 _ODOMETRY, _TRANSFORMS = "nav_msgs/msg/Odometry", ("tf2_msgs/msg/TFMessage", "tf/msg/tfMessage")
@@ -74,7 +75,7 @@ class _Reader:
         elif topic == self.contents.odometry_topic:
             stream = Stream(topic, _frame(message.header.frame_id), _frame(message.child_frame_id))
             pose = _pose(message.pose.pose.position, message.pose.pose.orientation)
-            row = *self._times(arrival, message.header), *pose, *message.twist.covariance[::7].tolist()
+            row = *self._times(arrival, message.header), *pose, *of_speeds(message.twist.covariance)
             self.contents.odometry[stream].append(row)
         else:
             for tags, header, numbers in _detections(topic, message):
@@ -138,7 +139,9 @@ def _detections(topic: str, message: Any) -> Iterator[tuple[tuple[int, ...], Any
                 f"{topic} gives no tags' poses in a frame, perhaps only their pixels; set tags to a topic "
                 "that does, which for a ROS 2 detector is usually /tf"
             )
-        variances = next((x.covariance[::7] for x in layers if hasattr(x, "covariance")), _NO_VARIANCES)
+        variances = next(
+            (of_a_position(x.covariance) for x in layers if hasattr(x, "covariance")), _NO_VARIANCES
+        )
         if len(tags):
             yield tuple(sorted(map(int, tags))), headers[-1], (*_point(point), *_NO_TURN, *variances)
 

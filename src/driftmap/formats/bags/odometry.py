@@ -10,16 +10,16 @@ from driftmap.formats.bags.frames import is_called
 from driftmap.formats.bags.messages import ORDER, POSITION, TIME, VARIANCES, Contents, Stream
 from driftmap.formats.bags.settings import Note, Settings
 from driftmap.formats.bags.tracks import Track, by_time, is_pose, longest_silence_s
+from driftmap.formats.bags.variances import MOST_VARIANCE, is_variance, scatter_m
 from driftmap.formats.timeline import CLOCK_JUMP_S
 from driftmap.model.arrays import Bools, Floats
 from driftmap.model.errors import InputError
 
-# Drivers state no variance as zero, and an axis that they don't measure as a huge one.
-_MOST_VARIANCE = 100.0
 _ERROR_LASTS_S = 0.1  # How long an error in a stated speed is taken to last.
 _LEAP = 5
 _HARDEST_BRAKING_M_S2 = 5.0
 _MOST_LEAPS_BACK = 0.1  # As a share of its messages. A vehicle slows down before it turns back.
+_SAME_LEAP = 0.15  # Leaps between two paths differ by a smaller share, and those of jitter by a larger.
 _USUAL_DRIFT = 0.02, 0.01  # In one second, in metres and radians.
 
 
@@ -98,7 +98,7 @@ def stretches_of(rows: Floats, settings: Settings, note: Note) -> list[Stretch]:
     stated = np.where(is_variance(rows[:, VARIANCES]), rows[:, VARIANCES], 0.0).max(axis=0)
     is_ever_sure = not _is_unsure(rows).all()
     stretches = [
-        Stretch(period, Track.of(part), *_drifts(part[:, VARIANCES], stated, settings))
+        Stretch(period, Track.of(part), *_drifts(part, stated, settings))
         for period in periods
         for part in _unbroken(by_time(period.odometry), is_ever_sure, settings, note)
     ]
@@ -159,7 +159,10 @@ def _resets(rows: Floats) -> Bools:
 def _require_one_publisher(rows: Floats) -> None:
     moves = np.diff(rows[is_pose(rows), POSITION], axis=0)
     leaps_back = np.vecdot(moves[1:], moves[:-1]) < -((_LEAP * _USUAL_DRIFT[0]) ** 2)
-    if leaps_back.sum() > max(_LEAP, _MOST_LEAPS_BACK * len(moves)):
+    if leaps_back.sum() <= max(_LEAP, _MOST_LEAPS_BACK * len(moves)):
+        return
+    leaps_m = np.linalg.norm(moves[1:][leaps_back], axis=1)
+    if np.median(np.abs(np.log(leaps_m[4:] / leaps_m[:-4]))) < _SAME_LEAP:  # Those share no message.
         raise InputError(
             "the odometry leaps to and fro, so two nodes publish it; set odometry to the topic of just one"
         )
@@ -167,20 +170,30 @@ def _require_one_publisher(rows: Floats) -> None:
 
 def _is_unsure(rows: Floats) -> Bools:
     """Visual odometry says that it is lost with a huge variance on every axis."""
-    return np.asarray((rows[:, VARIANCES] >= _MOST_VARIANCE).all(axis=1))
+    return np.asarray((rows[:, VARIANCES] >= MOST_VARIANCE).all(axis=1))
 
 
-def is_variance(variances: Floats) -> Bools:
-    """As opposed to a placeholder."""
-    return (variances > 0) & (variances < _MOST_VARIANCE)
+def _drift_by_jitter_m(rows: Floats, settings: Settings) -> float:
+    """What gives a step the error of two positions, if each has its own. Zero if the usual drift does."""
+    if len(rows) <= 4 * _LEAP:
+        return 0.0
+    moves, gaps_s = np.diff(rows[:, POSITION], axis=0), np.diff(rows[:, TIME])[:, None]
+    asides = (moves[:-1] * gaps_s[1:] - moves[1:] * gaps_s[:-1]) / (gaps_s[1:] + gaps_s[:-1])
+    if np.median(np.vecdot(asides[1:], asides[:-1])) >= 0:  # A real bend lasts, and jitter changes sides.
+        return 0.0
+    step_s = max(float(np.median(gaps_s)), 1 / settings.poses_per_s)
+    drift_m = float(scatter_m(asides) * np.sqrt(2 / 1.5 / step_s))  # An aside has 1.5 times its variance.
+    return drift_m if drift_m > _USUAL_DRIFT[0] else 0.0
 
 
-def _drifts(variances: Floats, largest: Floats, settings: Settings) -> tuple[Floats, Bools]:
+def _drifts(rows: Floats, largest: Floats, settings: Settings) -> tuple[Floats, Bools]:
     """From the speeds' covariance. A pose's is the whole path's or a constant, and never one step's.
 
     Where a message states none for an axis, the drift is the usual one, or the `largest` that any states.
     """
-    is_stated = is_variance(variances)
+    is_stated = is_variance(variances := rows[:, VARIANCES])
     drifts = np.sqrt(np.where(is_stated, variances, largest) * _ERROR_LASTS_S)
     drifts = np.where(is_stated, drifts, np.maximum(drifts, np.repeat(_USUAL_DRIFT, 3)))
+    shown = np.repeat([_drift_by_jitter_m(rows, settings), 0.0], 3)
+    drifts, is_stated = np.maximum(drifts, shown), is_stated & (drifts >= shown)
     return np.where(np.isnan(given := settings.drift()), drifts, given), is_stated

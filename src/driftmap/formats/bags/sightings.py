@@ -2,13 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 from scipy.spatial import KDTree
 
 from driftmap.formats.bags.frames import Body
-from driftmap.formats.bags.messages import LOGGED, ORDER, POSITION, STAMP, TIME, VARIANCES, Row, Stream
+from driftmap.formats.bags.messages import LOGGED, ORDER, POSE, POSITION, STAMP, TIME, VARIANCES, Row, Stream
 from driftmap.formats.bags.odometry import Period, Stretch
 from driftmap.formats.bags.settings import SPACE, Note, Settings
 from driftmap.formats.bags.tracks import by_time
@@ -17,6 +18,7 @@ from driftmap.model.errors import InputError
 
 _SAME_POINT_M = 1e-3  # Transforms round by less, and two cameras differ by more.
 _SAME_DIGITS_M = 1e-5  # No two pictures agree so well.
+_SAME_TAG_M, _MOST_DRIFT = 1.0, 0.1  # Two detectors differ by less than that, and this share of the way.
 _MOST_LATENCY_S = 1.0  # From a picture to its detection.
 
 
@@ -62,6 +64,7 @@ def sightings_of(
         is_placed = np.isfinite(rows[:, POSITION]).all(axis=1) & rows[:, POSITION].any(axis=1)
         if not is_placed.all():
             note("detections with no position, as from a camera that is not calibrated, are left out")
+        stale = _sent_again(detections, stream)
         in_period = {period: _on_the_clock(rows[is_placed], period) for period in periods}
         for number, (period, path, *_) in enumerate(stretches):
             seen = in_period[period]
@@ -85,8 +88,49 @@ def sightings_of(
                 and not np.ptp(seen[:, POSITION], axis=0).any()
             ):
                 note(f"tag {stream.tags[0]} is left out, since it moves exactly as {stream.parent} does")
-            else:
-                yield Seen(stream, number, seen[is_known], points[is_known], from_base[is_known])
+                continue
+            if (is_stale := np.isin(seen[:, ORDER], stale)).any():
+                note(
+                    "a detection that repeats the last one digit for digit is no new picture, and is left out"
+                )
+            if (is_kept := is_known & ~is_stale).any():
+                yield Seen(stream, number, seen[is_kept], points[is_kept], from_base[is_kept])
+
+
+def _sent_again(detections: Mapping[Stream, Floats], like: Stream) -> Floats:
+    """The orders of that sensor's messages in which a timer only gave the tag's last pose a new stamp."""
+    lists = (rows for x, rows in detections.items() if (x.parent, x.tags) == (like.parent, like.tags))
+    timed = map(by_time, lists)
+    return np.concatenate([rows[1:, ORDER][~np.diff(rows[:, POSE], axis=0).any(axis=1)] for rows in timed])
+
+
+def require_one_numbering(
+    sightings: Iterable[Seen], detections: Mapping[Stream, Floats], stretches: Sequence[Stretch]
+) -> None:
+    """A list names no family of tags, so only their places show whether two detectors mean the same ones."""
+    if len({stream.topic for stream in detections}) < 2:
+        return
+    places: dict[tuple[tuple[int, ...], int], dict[str, Floats]] = defaultdict(dict)
+    driven_m = [np.linalg.norm(np.diff(x.path.poses[:, :3], axis=0), axis=1).cumsum() for x in stretches]
+    for seen in sightings:
+        along_m = np.interp(
+            seen.rows[:, TIME], stretches[seen.stretch].path.times_s[1:], driven_m[seen.stretch]
+        )
+        for stream in (stream for stream in detections if stream.tags == seen.stream.tags):
+            if (is_its := np.isin(seen.rows[:, ORDER], detections[stream][:, ORDER])).any():
+                places[stream.tags, seen.stretch][stream.topic] = np.c_[along_m, seen.points][is_its]
+    votes: dict[tuple[str, str], list[bool]] = defaultdict(list)
+    for by_topic in places.values():
+        for (one, ours), (other, theirs) in combinations(sorted(by_topic.items()), 2):
+            between_m, nearest = KDTree(theirs[:, :1]).query(ours[:, :1])
+            apart_m = np.linalg.norm(ours[:, 1:] - theirs[nearest, 1:], axis=1)
+            votes[one, other].append(bool(np.median(apart_m - _MOST_DRIFT * between_m) > _SAME_TAG_M))
+    for (one, other), are_apart in votes.items():
+        if 2 * sum(are_apart) > len(are_apart):
+            raise InputError(
+                f"{one} and {other} put tags of the same number in different places, so they read two "
+                "families of tags, or one has a wrong mount or tag size; set tags to one of them"
+            )
 
 
 def each_once(sightings: Iterable[Seen], body: Body) -> list[Seen]:

@@ -1,0 +1,49 @@
+"""Noise by axis: from scatter, or from a message's covariance, than which it is in no direction tighter."""
+
+import numpy as np
+
+from driftmap.model.arrays import Bools, Floats
+
+# Drivers state no variance as zero, and an axis that they don't measure as a huge one.
+MOST_VARIANCE = 100.0
+_MEDIAN_OF_NORMAL = 0.6745
+
+
+def scatter_m(errors: Floats) -> float:
+    """The sigma of their worst axis. A few large ones don't count."""
+    return float(np.median(np.abs(errors), axis=0).max() / _MEDIAN_OF_NORMAL) if len(errors) else 0.0
+
+
+def is_variance(variances: Floats) -> Bools:
+    """As opposed to a placeholder."""
+    return (variances > 0) & (variances < MOST_VARIANCE)
+
+
+def of_speeds(covariance: Floats) -> list[float]:
+    """Each grows by its correlations, so that what is added to the covariance is diagonally dominant."""
+    variances = covariance[::7].copy()
+    if np.count_nonzero(covariance) > np.count_nonzero(variances):
+        axes, stated = _stated(covariance, 6)
+        sigmas = np.sqrt(variances[axes])
+        variances[axes] = _capped(variances[axes] * np.abs(stated / np.outer(sigmas, sigmas)).sum(axis=1))
+    return list(variances.tolist())
+
+
+def of_a_position(covariance: Floats) -> list[float]:
+    """Each is that of the worst direction, which for a camera is the line of sight."""
+    variances = covariance[::7].copy()
+    if np.count_nonzero(covariance) > np.count_nonzero(variances):
+        axes, stated = _stated(covariance, 3)
+        variances[axes] = _capped(np.linalg.eigvalsh(stated)[-1:])
+    return list(variances.tolist())
+
+
+def _stated(covariance: Floats, count: int) -> tuple[Bools, Floats]:
+    """Which of the first axes have a variance, and their covariance, with no correlation beyond one."""
+    axes = is_variance(covariance[::7]) & (np.arange(6) < count)
+    stated, sigmas = covariance.reshape(6, 6)[axes][:, axes], np.sqrt(covariance[::7][axes])
+    return axes, np.nan_to_num(stated).clip(-np.outer(sigmas, sigmas), np.outer(sigmas, sigmas))
+
+
+def _capped(variances: Floats) -> Floats:
+    return np.minimum(variances, np.nextafter(MOST_VARIANCE, 0))
