@@ -10,7 +10,7 @@ import pytest
 
 from driftmap.engines.clustered.path.planner import Planner
 from driftmap.gaussian.linearisation import Lineariser
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import (
     Camera,
     Mine,
@@ -25,8 +25,9 @@ from tests.verdicts.told import (
 )
 
 TENFOLD = "it works ten times as much as without the fault"
-
-pytestmark = pytest.mark.long
+LONG = pytest.mark.long
+# What each step reads too long, at 2 m/s and 20 Hz.
+SPIN_M, STAND_M = (0.08 * np.sin(np.pi * (np.arange(14) + 0.5) / 14) ** 2).tolist(), [-0.1] * 10
 
 
 def require_little_work(mine, monkeypatch, owner, method, usual):
@@ -42,20 +43,36 @@ def require_little_work(mine, monkeypatch, owner, method, usual):
     played(mine)
 
 
-@open_bug_with_control(TENFOLD, "path is cut into many pieces, which every solve drafts again")
+def slip(mine, robot, fault_m, every):
+    steps = [each for each in mine.measurements[robot] if each["kind"] == "odometry"]
+    for first in range(100, len(steps) - 40, every):
+        for step, more_m in zip(steps[first:], fault_m, strict=False):
+            step["value"][0] += more_m
+            step["false"] = True
+
+
+@pytest.mark.parametrize("seed", [*range(4), *(pytest.param(n, marks=LONG) for n in range(4, 24))])
+def test_the_true_steps_between_outages_are_kept(seed):
+    mine = Mine(seed, 40, dim=2 + seed // 2 % 2, bend=0.01).hang_tags(6)
+    mine.drive(0, [cruise(18, 2)])
+    slip(mine, 0, [SPIN_M, STAND_M][seed % 2], every=int(mine.rng.integers(35, 90)))
+    told = played(mine)
+    told.require_kept("odometry", but=10)
+    told.require_covered()
+
+
+@LONG
+@with_control
 def test_a_slippery_floor_keeps_solves_short(monkeypatch, trigger):
     """Every 2.5 s one vehicle's wheels spin by half a metre, and the other's stand for half a second."""
     mine = Mine(0, 740, bend=0.01).hang_tags(8)
-    spin_m = 0.08 * np.sin(np.pi * (np.arange(14) + 0.5) / 14) ** 2
-    for robot, fault_m in enumerate([spin_m.tolist(), [-0.1] * 10]):
+    for robot, fault_m in enumerate([SPIN_M, STAND_M]):
         mine.drive(robot, [cruise(170, 2)], start_m=400 * robot)
-        steps = [each for each in mine.measurements[robot] if each["kind"] == "odometry"]
-        for first in range(100, len(steps) - 40, 50) if trigger else ():
-            for step, more_m in zip(steps[first:], fault_m, strict=False):
-                step["value"][0] += more_m
+        slip(mine, robot, fault_m * trigger, every=50)
     require_little_work(mine, monkeypatch, Planner, "_issue_from", usual=140)
 
 
+@LONG
 @open_bug_with_control(TENFOLD, "its path stays raw and in conflict")
 def test_a_biased_gyro_in_space_keeps_solves_short(monkeypatch, trigger):
     mine = Mine(1, 120, dim=3).hang_tags()

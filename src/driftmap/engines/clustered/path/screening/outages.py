@@ -19,7 +19,7 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.gaussian import regular
 from driftmap.gaussian.gate import gate
-from driftmap.geometry.group import times
+from driftmap.geometry.group import TINY, times
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _CONTEXT = 100  # Poses on each side of the open steps.
@@ -75,6 +75,42 @@ def outage(chain: Chain, open_steps: Bools, fit_of: Callable[[Chain], tuple[floa
     return Outage(np.arange(a, b), misfit(a, b), float(credits[[a, b]].sum())) if b - a > 1 else None
 
 
+def between_outages(chain: Chain, open_steps: Bools) -> Ints:
+    """The last place between each two, where tags show odometry to be sound.
+
+    While steps lack an offset, the tags' reckoned places drift by it. Each step is judged by that drift over
+    the fewest poses around it that could show an outage.
+    """
+    dim, count = chain.group.dim, len(chain.steps)
+    points, variances = chain.sighted(steered(chain), np.arange(len(chain.sightings)))
+    at, least_m = chain.seen_from[:, None], _least_offsets_m(chain)
+    moments = np.hstack([at ** np.arange(3), points, at * points]) * (dim / variances)[:, None]
+    sums = np.zeros((count + 2, len(chain.landmarks), moments.shape[1]))
+    np.add.at(sums, (chain.seen_from + 1, chain.tracks), moments)
+    sums, shares, places, reach = sums.cumsum(axis=0), np.full(count, np.nan), np.flatnonzero(open_steps), 1
+    while len(places) and reach < count:
+        near = sums[np.minimum(places + 2 + reach, count + 1)] - sums[np.maximum(places - reach, 0)]
+        weights, firsts, seconds, totals, products = np.split(near, [1, 2, 3, 3 + dim], axis=2)
+        middles = firsts / np.maximum(weights, TINY)
+        held = np.maximum((seconds - middles * firsts).sum(axis=(1, 2)), TINY)
+        drifts_m = np.linalg.norm((products - middles * totals).sum(axis=1), axis=1) / held
+        spreads = 1 / held + _step_variances(chain)[places] / (2 * reach + 1)
+        is_told = gate(dim, _SUDDEN) * spreads < least_m[places] ** 2
+        shares[places[is_told]] = (drifts_m / least_m[places])[is_told]
+        places, reach = places[~is_told], reach + 1 + reach // 4
+    starts, sound = np.flatnonzero(shares > 1), np.flatnonzero(shares < 1 / 2)
+    return sound[np.unique(sound.searchsorted(starts))[1:] - 1]
+
+
+def _step_variances(chain: Chain) -> Floats:
+    return (1 / np.einsum("nii->ni", chain.steps.roots)[:, : chain.group.dim] ** 2).mean(axis=1)
+
+
+def _least_offsets_m(chain: Chain) -> Floats:
+    lengths_m = np.linalg.norm(chain.steps.values[:, : chain.group.dim], axis=1)
+    return np.maximum(_LEAST_SHARE * lengths_m, _step_variances(chain) ** 0.5)
+
+
 def released(chain: Chain, places: Ints) -> Chain:
     group, roots = chain.group, chain.steps.roots.copy()
     roots[places] = np.diag(1 / np.repeat([_FREE_M, _FREE_RAD], [group.dim, group.dof - group.dim]))
@@ -93,8 +129,7 @@ class _Line:
 
     def __init__(self, chain: Chain, open_steps: Bools) -> None:
         dim, count, poses = chain.group.dim, len(chain.poses), steered(chain)
-        self._dim = dim
-        self._variances = (1 / np.einsum("nii->ni", chain.steps.roots)[:, :dim] ** 2).mean(axis=1)
+        self._dim, self._variances = dim, _step_variances(chain)
         points, variances = chain.sighted(poses, np.arange(len(chain.sightings)))
         weights, ends = dim / variances, (chain.seen_from, count + chain.tracks)
         points = points - points[np.unique(chain.tracks, return_index=True)[1]][chain.tracks]
@@ -104,8 +139,7 @@ class _Line:
             np.add.at(self._seen, (one, one), weights)
             np.add.at(self._seen, (one, other), -weights)
             np.add.at(self._pulls, one, sign * weights[:, None] * points)
-        lengths_m = np.linalg.norm(chain.steps.values[:, :dim], axis=1)
-        self._least_m = _over_stretches(np.maximum(_LEAST_SHARE * lengths_m, self._variances**0.5))
+        self._least_m = _over_stretches(_least_offsets_m(chain))
         self._counts = _over_stretches(np.ones(count - 1))
         self._is_open = (self._counts > 0) & (_over_stretches(~open_steps) == 0)
 

@@ -19,7 +19,7 @@ from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.sensitivity import Sensitivity
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path.issued import NONE
-from driftmap.engines.clustered.path.screening.outages import outage, released
+from driftmap.engines.clustered.path.screening.outages import between_outages, outage, released
 from driftmap.engines.clustered.path.screening.stands import runs_in, standing
 from driftmap.gaussian import regular
 from driftmap.gaussian.calibration import LAG, WHEELS, likely_errors
@@ -189,7 +189,19 @@ def most_by_tags(fit: Fit) -> float:
 
 
 def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
-    """Only the measurements that are open can be blamed."""
+    """Only the measurements that are open can be blamed.
+
+    Every explanation has one fault of odometry. So the first of several is judged without the rest, or else
+    the likeliest would be one long outage, with all the true steps between them.
+    """
+    for last in between_outages(chain, open_steps).tolist():
+        found = _snooped(chain.part(0, last), open_steps[:last], open_sightings[chain.seen_from <= last])
+        if len(found.steps):
+            return found
+    return _snooped(chain, open_steps, open_sightings)
+
+
+def _snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
     chain, open_sightings = as_positions(chain), open_sightings & ~chain.sightings.trusted
     false, is_calibrated = NONE, False
     while True:
