@@ -3,18 +3,19 @@
 import numpy as np
 import shapely
 
-from driftmap.clearance.placing import NOWHERE
+from driftmap.clearance.placing import BELOW_M, NOWHERE
 from driftmap.model.arrays import Floats, Ints
 from driftmap.world.slabs import SEAM_M, to_the_left, unit
-from driftmap.world.walls import Walls
+from driftmap.world.walls import Level, Walls
 
 
-def room_along(points: Floats, slabs: Ints, ellipses: Floats, radii_m: Floats, walls: Walls) -> Floats:
-    """For each point of a route, in plan. It is negative in the rock, and minus infinity on no floor.
+def room_along(wheels: Floats, slabs: Ints, ellipses: Floats, radii_m: Floats, walls: Walls) -> Floats:
+    """For each point of a route. It is negative in the rock, and minus infinity on no floor.
 
     The vehicle is within its radius of one of its point's `ellipses`, (points, any, 2, 2), each the matrix E
     of xᵀ E⁻¹ x ≤ 1. Where there is less room between two points than at either, the tighter one gets that.
     """
+    points, heights_m = wheels[:, :2], wheels[:, 2]
     at_m, onward_m = np.full((2, len(points)), -np.inf)
     roots = [NOWHERE if slab == NOWHERE else walls.level_of(slab).root for slab in slabs.tolist()]
     for here in np.split(np.arange(len(points)), np.flatnonzero(np.diff(roots)) + 1):
@@ -22,13 +23,24 @@ def room_along(points: Floats, slabs: Ints, ellipses: Floats, radii_m: Floats, w
             continue
         level, ahead = walls.level_of(slab), np.minimum(here + 1, len(points) - 1)
         steps = np.r_[np.c_[here, here], np.c_[here, ahead]]
-        room_m = _room_in(level.space, points[steps], ellipses[steps], radii_m[steps])
+        room_m = _room_on(level, heights_m[steps].min(axis=1), points[steps], ellipses[steps], radii_m[steps])
         at_m[here], onward_m[here] = room_m.reshape(2, -1)
         changes_level = ~np.isin(slabs[ahead], list(level.slabs))
         onward_m[here[changes_level & shapely.intersects_xy(level.space, points[ahead])]] = -np.inf
     tighter = np.arange(len(points) - 1) + (at_m[1:] < at_m[:-1])
     np.minimum.at(at_m, tighter, onward_m[:-1])
     return at_m - 2 * SEAM_M
+
+
+def _room_on(level: Level, heights_m: Floats, steps: Floats, ellipses: Floats, radii_m: Floats) -> Floats:
+    """Among the level's walls, and the ledges that are too high for each step."""
+    stops, room_m = level.ledges.tops_m > heights_m[:, None] + BELOW_M, np.empty(len(steps))
+    for count in np.unique(counts := stops.sum(axis=1)):
+        space, some = level.space, counts == count
+        if count:
+            space -= shapely.union_all(level.ledges.outlines[stops[some][0]])
+        room_m[some] = _room_in(space, steps[some], ellipses[some], radii_m[some])
+    return room_m
 
 
 def _room_in(space: shapely.Geometry, steps: Floats, ellipses: Floats, radii_m: Floats) -> Floats:

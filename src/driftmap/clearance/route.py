@@ -73,6 +73,7 @@ def clearance_of(
         least, blind_m = (-np.inf, points[0], 0.0), float(along_m[-1])
         return Clearance(*least, points, none * np.inf, none, blind_m, np.inf, walls.is_origin_assumed)
 
+    wheels = np.c_[plan, np.c_[places.feet[:, 2], points[:, 2:]].min(axis=1)]
     sighted = np.flatnonzero(~is_blind)
     first, ways_in = sighted[0], {}
     if first:  # The route starts blind. Nothing says by which way the vehicle came, so the worst counts.
@@ -87,7 +88,9 @@ def clearance_of(
             np.array([swing_of[view].covariance for view in last_views]), plan[part] - tags.means[nearest, :2]
         )
         ellipses = reach**2 * np.stack([tags.covariances[nearest, :2, :2], swung], axis=1)
-        return room_along(plan[part], places.slabs[part], ellipses, radius_m + reach * DRIFT * since_m, walls)
+        return room_along(
+            wheels[part], places.slabs[part], ellipses, radius_m + reach * DRIFT * since_m, walls
+        )
 
     last = sighted[(sighted.searchsorted(np.arange(len(points)), "right") - 1).clip(0)]
     clearances_m = room_m([views[at] for at in last], (along_m - along_m[last]).clip(0))

@@ -142,6 +142,10 @@ def _joints(legs: Slabs) -> tuple[Slabs, Floats]:
     is_tip = ~np.isin(np.arange(len(ends)), pairs[touches & leads_on])
     a, b = pairs[leads_on & (touches | (is_tip[a] & is_tip[b]))].T
     narrower_m = np.minimum(halves_m[a], halves_m[b])
+    gaps_m = np.linalg.norm(ends[a] - ends[b], axis=1)
+    between = KDTree(legs.middles).query_ball_point((ends[a] + ends[b]) / 2, gaps_m / 2)
+    for joint in np.flatnonzero(gaps_m > SEAM_M):  # A short leg in the gap, such as a door, keeps its width.
+        narrower_m[joint] = legs.halves_m[between[joint]].min(initial=narrower_m[joint])
     rims = [
         ends[own, None, :2] + narrower_m[:, None, None] * _half_a_bend(ways[own], ways[other])
         for own, other in ((a, b), (b, a))

@@ -20,6 +20,7 @@ from driftmap.model.errors import InputError
 from driftmap.world.centre_lines import read_widths
 from driftmap.world.datum_shifts import Sheet
 from driftmap.world.grid import Grid
+from driftmap.world.ledges import Ledges, ledges_of
 from driftmap.world.legs import SNAP_M
 from driftmap.world.slabs import SEAM_M, STOREY_M, slabs_of
 
@@ -32,6 +33,7 @@ class Level(NamedTuple):
     root: int  # The slab that it is reached from.
     slabs: frozenset[int]
     space: shapely.Geometry  # In plan.
+    ledges: Ledges
 
 
 class Floors(NamedTuple):
@@ -110,7 +112,8 @@ class Walls:
             else:
                 slabs = self._reached_from(slab)
                 space = shapely.union_all(self._slabs.outlines[slabs]).simplify(SEAM_M)
-                self._levels[slab] = Level(slab, frozenset(slabs), space)
+                ledges = ledges_of(np.array(slabs), self._slabs, self._tree)
+                self._levels[slab] = Level(slab, frozenset(slabs), space, ledges)
         return self._levels[slab]
 
     def _reached_from(self, start: int) -> list[int]:

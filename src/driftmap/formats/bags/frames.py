@@ -83,14 +83,20 @@ class Body:
         is_placed = any(map(self.is_fixed, line)) or line[-1] in self._ancestry(self.base)
         return self.is_fixed(frame) or (self.is_listed and is_placed and not self.carries(frame))
 
+    @property
+    def hangs_in_odom(self) -> bool:
+        """Whether the tree has an odometry too. That may be a filter's, where the topic's is the wheels'."""
+        return self._parents.get(self._root) == self.odom
+
     def pose(self, frame: str, seen: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
-        """Of a frame that it carries, in the base, at those detections. `on_the_clock` picks their period."""
-        ours, base = (self._in_root(each, seen, on_the_clock) for each in (frame, self.base))
+        """Of `odom` or a frame that it carries, in the base, at those detections, which are of one period."""
+        top = frame if frame == self.odom else self._root
+        ours, base = (self._within(top, each, seen, on_the_clock) for each in (frame, self.base))
         return SPACE.between(base, ours)
 
-    def _in_root(self, frame: str, seen: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
+    def _within(self, top: str, frame: str, seen: Floats, on_the_clock: Callable[[Floats], Floats]) -> Floats:
         poses, line = np.tile(SPACE.identity(), (len(seen), 1)), self._ancestry(frame)
-        for name in line[: line.index(self._root)]:
+        for name in line[: line.index(top)]:
             rows = self._remounts.get(name, self._rows[name])
             if self._moves(name):
                 own = Track.of(on_the_clock(rows)).at(seen[:, TIME])

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.formats.bags.frames import is_called
-from driftmap.formats.bags.messages import ORDER, POSITION, TIME, VARIANCES, Contents, Stream
+from driftmap.formats.bags.messages import ORDER, POSE, POSITION, TIME, VARIANCES, Contents, Stream
 from driftmap.formats.bags.settings import Note, Settings
 from driftmap.formats.bags.tracks import Track, by_time, is_pose, longest_silence_s
 from driftmap.formats.bags.variances import MOST_VARIANCE, is_variance, scatter_m
@@ -153,7 +153,15 @@ def _resets(rows: Floats) -> Bools:
     expected = moves[:-1, :2] * (gaps_s[1:] / np.maximum(gaps_s[:-1], gaps_s.mean()))[:, None]
     too_far_m = (np.hypot(*positions[1:, :2].T) - np.hypot(*expected.T)).clip(0)
     leaps_m = np.hypot(*(moves[1:, :2] - expected).T) - _HARDEST_BRAKING_M_S2 * gaps_s[1:] ** 2 / 2
-    return np.asarray(is_at_zero | (leaps_m > _LEAP * (too_far_m + slack_m)))
+    is_near = too_far_m < slack_m  # As at a dock, where only the heading may leap.
+    return np.asarray(is_at_zero | (leaps_m > _LEAP * (too_far_m + slack_m)) | is_near & _turns_to_zero(rows))
+
+
+def _turns_to_zero(rows: Floats) -> Bools:
+    x, y, z, w = rows[:, POSE][:, 3:].T
+    aheads = (w**2 + x**2 - y**2 - z**2) + 2j * (w * z + x * y)
+    turns = np.abs(np.angle(aheads * np.append(aheads[:1], aheads[:-1]).conj()))
+    return np.asarray(turns[1:] > _LEAP * (np.abs(np.angle(aheads[1:])) + turns[:-1] + _USUAL_DRIFT[1]))
 
 
 def _require_one_publisher(rows: Floats) -> None:

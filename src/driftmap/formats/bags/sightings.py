@@ -59,7 +59,9 @@ def sightings_of(
     periods = dict.fromkeys(stretch.period for stretch in stretches)
     for sensor in {stream.parent for stream in detections}:
         rows = np.vstack([rows for stream, rows in detections.items() if stream.parent == sensor])
-        _require_one_clock(np.concatenate([_lags_s(period.among(rows), period) for period in periods]))
+        rows = rows[rows[:, ORDER].argsort()]
+        lags_s = np.concatenate([_lags_s(period.among(rows), period) for period in periods])
+        _require_one_clock(lags_s[~np.isnan(lags_s)], rows[~np.isnan(lags_s), LOGGED])
     for stream, rows in _merged(detections):
         is_placed = np.isfinite(rows[:, POSITION]).all(axis=1) & rows[:, POSITION].any(axis=1)
         if not is_placed.all():
@@ -71,7 +73,7 @@ def sightings_of(
             seen = seen[(path.times_s[0] <= seen[:, TIME]) & (seen[:, TIME] <= path.times_s[-1])]
             if not len(times_s := seen[:, TIME]):
                 continue
-            if stream.parent == body.odom:
+            if stream.parent == body.odom and not body.hangs_in_odom:
                 mount = SPACE.inverse(path.at(times_s))
             elif stream.parent in offsets:
                 mount = offsets[stream.parent]
@@ -205,12 +207,20 @@ def _lags_s(rows: Floats, period: Period) -> Floats:
     )
 
 
-def _require_one_clock(lags_s: Floats) -> None:
-    if len(lags_s := lags_s[~np.isnan(lags_s)]) and np.abs(lags_s).min() > _MOST_LATENCY_S:
-        raise InputError(
-            f"the tags' stamps are {abs(np.median(lags_s)):.1f} s from the odometry's, so they are on "
-            "another clock; set clock=log to go by when each message was logged"
-        )
+def _require_one_clock(lags_s: Floats, logged_s: Floats) -> None:
+    """A clock that is wrong for a part of the bag is so steadily. A detector's backlog grows and shrinks."""
+    is_off = np.abs(lags_s) > _MOST_LATENCY_S
+    for run in np.split(np.arange(len(lags_s)), 1 + np.flatnonzero(np.diff(is_off))):
+        if not is_off[run].any():
+            continue
+        least_s, lag_s, most_s = np.quantile(lags_s[run], [0.1, 0.5, 0.9])
+        is_steady = np.ptp(logged_s[run]) > _MOST_LATENCY_S > 4 * (most_s - least_s)
+        if is_off.all() or (is_steady and abs(lag_s - np.median(lags_s[~is_off])) > _MOST_LATENCY_S):
+            raise InputError(
+                f"{'the' if is_off.all() else 'for a while the'} tags' stamps are {abs(lag_s):.1f} s from "
+                "the odometry's, so they are on another clock; set clock=log to go by when each message was "
+                "logged"
+            )
 
 
 def _on_the_clock(rows: Floats, period: Period) -> Floats:

@@ -1,12 +1,13 @@
 """Bags as an input to a fleet."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import count, islice
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from driftmap.formats.bags import together
 from driftmap.formats.bags.drive import Drive, drive_of
@@ -49,11 +50,19 @@ class Bags:
         self.notes = notes.lines()
 
     def _read(self, paths: Sequence[Path], notes: Notes) -> list[Drive]:
-        drives = []
-        for path in paths:
+        def read(path: Path, settings: Settings, notes: Notes) -> Drive:
             with _about(path, notes) as note:
-                drives.append(drive_of(contents_of(path, self._settings), self._settings, note))
+                return drive_of(contents_of(path, settings), settings, note)
+
+        given, own_mounts, whole = self._settings, replace(self._settings, sensor_offset=""), set()
+        for path in paths if given.sensor_offset and len(paths) > 1 else ():
+            with suppress(InputError):
+                read(path, own_mounts, Notes())
+                whole.add(path)
+        # The offset is for the bags that can't be read without it, if there are any.
+        drives = [read(path, own_mounts if path in whole != set(paths) else given, notes) for path in paths]
         together.require_different(drives, paths)
+        together.require_two_vehicles(drives, paths)
         together.require_one_family(drives)
         return list(together.without_doubled_bundles(drives, paths, notes))
 

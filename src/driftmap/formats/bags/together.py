@@ -1,8 +1,9 @@
 """What must hold among a fleet's bags: no drive is there twice, and a number names one tag."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
+from itertools import combinations
 from pathlib import Path
 
 import numpy as np
@@ -12,8 +13,10 @@ from driftmap.formats.bags.messages import POSE, STAMP
 from driftmap.formats.bags.settings import TAG_WORDS
 from driftmap.formats.bags.sightings import two_tags_error
 from driftmap.formats.text import Notes
+from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
+_NARROWEST_M = 0.25  # Two vehicles start further apart.
 _FAMILY = re.compile(rf"{TAG_WORDS}|\d+h\d+")
 
 
@@ -31,13 +34,35 @@ def require_different(drives: Sequence[Drive], paths: Sequence[Path]) -> None:
                 )
 
 
-def _readings(drive: Drive) -> Iterator[bytes]:
-    """Its detections. Simulated robots may have equal odometry, so that counts only if there are none."""
-    tables = [seen.rows for seen in drive.sightings]
-    for rows in [] if tables else [stretch.period.odometry for stretch in drive.stretches]:
-        tables.append(rows[1:][np.diff(rows[:, POSE], axis=0).any(axis=1)])
-    for rows in tables:
-        yield from map(np.ndarray.tobytes, np.column_stack([rows[:, STAMP], rows[:, POSE]]))
+def require_two_vehicles(drives: Sequence[Drive], paths: Sequence[Path]) -> None:
+    """Simulated robots may have equal odometry, but then other frames, or their tags in other places."""
+    moves = [_moves(drive) for drive in drives]
+    for a, b in combinations(range(len(drives)), 2):
+        if drives[a].frames != drives[b].frames or moves[a].isdisjoint(moves[b]):
+            continue
+        ours, theirs = (
+            {x.stream.tags: np.median(x.points, axis=0) for x in drives[n].sightings} for n in (a, b)
+        )
+        apart_m = [np.linalg.norm(ours[tags] - theirs[tags]) for tags in ours.keys() & theirs.keys()]
+        if not apart_m or np.median(apart_m) < _NARROWEST_M:
+            raise InputError(
+                f"{paths[a]} and {paths[b]} hold the same odometry, which would count twice; "
+                "merge one vehicle's bags into one"
+            )
+
+
+def _moves(drive: Drive) -> set[bytes]:
+    rows = np.vstack([period.odometry for period in dict.fromkeys(each.period for each in drive.stretches)])
+    return set(_as_bytes(rows[1:][np.diff(rows[:, POSE], axis=0).any(axis=1)]))
+
+
+def _as_bytes(rows: Floats) -> Iterator[bytes]:
+    return map(np.ndarray.tobytes, np.column_stack([rows[:, STAMP], rows[:, POSE]]))
+
+
+def _readings(drive: Drive) -> Iterable[bytes]:
+    """Its detections or, if there are none, its odometry."""
+    return [each for seen in drive.sightings for each in _as_bytes(seen.rows)] or _moves(drive)
 
 
 def require_one_family(drives: Sequence[Drive]) -> None:
