@@ -1,0 +1,10 @@
+# Two folders that are used in turn skip a shift
+
+**Found by** a tester, a model, on real processes.
+
+**How it showed.** Under `up --robots 2`, Tuesday is `--from a --out b`, and Wednesday `--from b --out a --overwrite`. On Thursday, `--from a --out b` resumes Tuesday's fleet, with 412 of robot 0's 618 measurements.
+Its client is then given Wednesday's `seq`s again, and Friday's `--overwrite` would delete their only copy. With `--overwrite` on Thursday, all 618 are there.
+
+**Cause.** `Claim._resumed_source` compares the commands, but never looks whether the fleet in the `--from` folder has worked since.
+
+**Test.** `test_two_folders_that_are_used_in_turn_lose_no_shift`.
