@@ -6,7 +6,7 @@ from contextlib import contextmanager
 
 HOST = "127.0.0.1"
 # A UDP port can't be held for another process. These are below those that a system gives out unasked.
-PORTS = range(12_000, 20_000, 2)
+PORTS = range(10_000, 16_000, 2)
 
 
 @contextmanager
