@@ -73,7 +73,6 @@ def test_and_follows_the_news_that_its_prior_was_false():
     assert sigmas < 5, f"the pose misses by {sigmas:.0f} sigma"
 
 
-@open_bug("a peer is in use with no age", "journal/bugs/bug-start-has-no-age.md")
 def test_a_peer_of_whom_only_a_start_is_in_the_evidence_has_an_age():
     table = Table({x: renumbered([Start(seq=0, t=0.0, pose=0), *drive(2, 200, seed=x)]) for x in (0, 1)})
     table.run_until(7)

@@ -202,7 +202,8 @@ def statement(
     form, seq, pose, peer, seen, value, root, rank = single
     ranges = np.array([[seq, seq]])
     if form in _EMPTY:
-        return Statement(None, Cover(ranges, ranges[0, : int(form == Form.REJECTED)]))
+        cover = Cover(ranges, ranges[0, :1]) if form == Form.REJECTED else Cover(ranges, taken_s=taken_s)
+        return Statement(None, cover)
     anchor = MINE if form in (Form.PRIOR, Form.SURVEY) else (owner, pose)
     other = peer if form in _NAMES_A_PEER else owner, pose if form == Form.PRIOR else seen
     target, name = np.zeros(len(root)), (owner, int(Subject.SINGLE), seq, 0)
