@@ -7,4 +7,6 @@ None of its 366 measurements comes back from `earlier/`, and every post gets 503
 
 **Cause.** `Earlier.end_t` leaves out an added vehicle's times, but `_Feed` lets the earlier shifts' measurements fall due at their `t` less that. So they are due in 57 years.
 
+**Fix.** A measurement of an earlier shift is due at once, by its `seq`.
+
 **Test.** `test_an_added_vehicle_is_fed_again_whatever_its_clock`.

@@ -6,4 +6,6 @@
 
 **Cause.** `has_fed` compares only the first and last 100 measurements of a generated log, and such an edit changes a few in between.
 
+**Fix.** The ends suffice only if the settings are those of the kept copy. Otherwise the whole log is compared.
+
 **Test.** `test_a_scenario_that_was_edited_does_not_resume`.

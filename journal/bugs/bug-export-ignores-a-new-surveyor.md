@@ -7,4 +7,6 @@
 
 **Cause.** `_Belief.is_behind` requires that the leading robot has evidence of the other. That the other has the leader's evidence, or the same tags, doesn't count.
 
+**Fix.** Any robot whose map contradicts the leader's is told the leader's evidence, whether or not they have met. If that moves the map, all whose evidence is in it are told.
+
 **Test.** `test_an_export_has_the_surveys_of_a_vehicle_that_only_listened`.

@@ -7,4 +7,6 @@
 
 **Cause.** `_in_agreement` in `fleet/results.py` teaches only beliefs that were read from a disk. After a `run` they come from `answers/`, though every robot is down.
 
+**Fix.** As for [a new surveyor](bug-export-ignores-a-new-surveyor.md): a contradiction counts wherever the belief came from. One that remains, as when a disk is on another machine, gets a note.
+
 **Test.** `test_the_export_of_a_split_run_is_one_map`.

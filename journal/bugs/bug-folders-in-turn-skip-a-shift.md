@@ -7,4 +7,6 @@ Its client is then given Wednesday's `seq`s again, and Friday's `--overwrite` wo
 
 **Cause.** `Claim._resumed_source` compares the commands, but never looks whether the fleet in the `--from` folder has worked since.
 
+**Fix.** If a log in the `--from` folder has grown since the shift began, the command could mean either folder. It is refused, and the message gives both ways on.
+
 **Test.** `test_two_folders_that_are_used_in_turn_lose_no_shift`.

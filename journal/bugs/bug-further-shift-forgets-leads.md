@@ -6,4 +6,6 @@
 
 **Cause.** `FurtherShift` has no `leads_s`, and `Earlier` keeps one clock for each day. [An earlier fix](bug-later-bag-loses-its-clock.md) left this, but the known issues lacked it.
 
+**Fix.** `Earlier` keeps each day's leads. A fleet that an earlier release took past such a day has lost them.
+
 **Test.** `test_a_further_shift_keeps_each_bags_clock`.

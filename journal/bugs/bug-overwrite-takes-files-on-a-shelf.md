@@ -6,4 +6,6 @@
 
 **Cause.** `_OWN_IN` in `fleet/folder.py` takes any shelf with a `run.json` to be the run's, whole.
 
+**Fix.** What a run did not write on a shelf is a stray, as in `robots/`. `--overwrite` names it and changes nothing.
+
 **Test.** `test_overwriting_spares_an_export_that_was_moved_to_its_shift`.

@@ -7,4 +7,6 @@ If `robots/` is lost a day sooner, the map is whole.
 
 **Cause.** `Succession.lacking` names only the robots of the last input, so one that retired before it gets no stand-in.
 
+**Fix.** If no disk of the last shift is whole, every kept log is handed over again.
+
 **Test.** `test_a_log_that_only_earlier_has_is_handed_over_on_any_day`.

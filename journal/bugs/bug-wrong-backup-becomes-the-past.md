@@ -7,4 +7,6 @@ If it is emptied, the fleet feeds it robot 0's 1,594 measurements. It stalls, re
 
 **Cause.** `Succession._read` never asks whose log a folder has. The ledger can't tell either, since the backup ends before its tip. So `earlier/1` gets robot 0's log.
 
+**Fix.** A log that names another owner counts for nothing, and its robot is refused before anything is changed.
+
 **Test.** `test_the_wrong_backup_does_not_become_a_robots_past`.

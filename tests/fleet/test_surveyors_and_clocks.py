@@ -14,7 +14,7 @@ from driftmap.system.clock import Clock
 from tests.fleet.days import begin, drive, record, stored, work
 from tests.fleet.support import driftmap
 from tests.fleet.test_operator_mishaps import numbered, survey
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 UNIX_S = 1.8e9
 LOST = [{"t": 0.0, "kind": "start", "pose": 0}, *drive(1)[1:]]
@@ -38,7 +38,7 @@ def first_stamp(folder, robot):
 
 
 @pytest.mark.long
-@open_bug_with_control("the tags are where", "saved answers are never brought into agreement")
+@with_control
 def test_the_export_of_a_split_run_is_one_map(tmp_path, trigger):
     """In the control the answers are deleted, so that the disks are read."""
     links = [{"t": t, "a": 0, "b": 1, "up": up} for t, up in ((0.0, True), (55.0, False))]
@@ -51,7 +51,7 @@ def test_the_export_of_a_split_run_is_one_map(tmp_path, trigger):
     assert_tags_follow_the_surveys(out)
 
 
-@open_bug_with_control("the tags are where", "a robot that the leader has not heard of is never told")
+@with_control
 def test_an_export_has_the_surveys_of_a_vehicle_that_only_listened(tmp_path, trigger):
     """In the control the surveyor has shared a drive before it leaves."""
     shared, log = [] if trigger else LOST, misplaced()
@@ -74,7 +74,7 @@ def monday_with_an_added_vehicle(folder, start_s, clients_s):
     return folder / "out"
 
 
-@open_bug_with_control("nothing falls due", "earlier shifts fall due by their own times")
+@with_control
 def test_an_added_vehicle_is_fed_again_whatever_its_clock(tmp_path, trigger):
     out = monday_with_an_added_vehicle(tmp_path, 0.0, UNIX_S * trigger)
     tuesday = begin(out, None, after=out, robots=2, settle_s=None).source
@@ -82,7 +82,7 @@ def test_an_added_vehicle_is_fed_again_whatever_its_clock(tmp_path, trigger):
 
 
 @pytest.mark.long
-@open_bug_with_control("its clock is doubled", "a client's stamps are known only on the last day")
+@with_control
 def test_an_added_vehicle_keeps_its_clock_after_a_further_shift(tmp_path, trigger):
     out = monday_with_an_added_vehicle(tmp_path, UNIX_S, UNIX_S + 10)
     if trigger:
@@ -90,7 +90,7 @@ def test_an_added_vehicle_keeps_its_clock_after_a_further_shift(tmp_path, trigge
     assert first_stamp(out, 1) == UNIX_S + 10, "its clock is doubled"
 
 
-@open_bug_with_control("the stamps have moved", "a resumed input may begin at another time")
+@with_control
 def test_a_log_that_comes_late_moves_no_other_robots_stamps(tmp_path, trigger):
     day, out = record(tmp_path / "day", {0: drive(1, 20, start_s=UNIX_S)}), tmp_path / "out"
     work(out, day, finished=False, settle_s=None)
@@ -100,7 +100,7 @@ def test_a_log_that_comes_late_moves_no_other_robots_stamps(tmp_path, trigger):
     assert first_stamp(out, 0) == UNIX_S, "the stamps have moved"
 
 
-@open_bug_with_control("it lacks Wednesday", "a resumption never looks at the folder that --from names")
+@with_control
 def test_two_folders_that_are_used_in_turn_lose_no_shift(tmp_path, trigger):
     """In the control Tuesday's folder is deleted before Thursday."""
     a, b, waiting = tmp_path / "a", tmp_path / "b", {"robots": 1, "settle_s": None}

@@ -12,10 +12,10 @@ from driftmap.fleet.plan import Plan
 from driftmap.model.errors import InputError
 from tests.fleet.days import begin, drive, record, stored, work
 from tests.fleet.test_surveyors_and_clocks import UNIX_S, first_stamp
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("it is fed robot 0's", "nothing checks whose log a folder has")
+@with_control
 def test_the_wrong_backup_does_not_become_a_robots_past(tmp_path, trigger):
     day, out = record(tmp_path / "day", {0: drive(1), 1: drive(2)}), tmp_path / "out"
     waiting = {"after": out, "robots": 2, "settle_s": None}
@@ -30,7 +30,7 @@ def test_the_wrong_backup_does_not_become_a_robots_past(tmp_path, trigger):
     assert list(begin(out, None, **waiting).source.measurements(1)) == own, "it is fed robot 0's log"
 
 
-@open_bug_with_control("it is not called", "only the last shift's robots get a stand-in")
+@with_control
 def test_a_log_that_only_earlier_has_is_handed_over_on_any_day(tmp_path, trigger):
     """In the control the disks are lost before robot 1 has retired."""
     out, called = tmp_path / "out", []
@@ -50,7 +50,7 @@ def test_a_log_that_only_earlier_has_is_handed_over_on_any_day(tmp_path, trigger
 
 
 @pytest.mark.long
-@open_bug_with_control("its lead is lost", "a further shift has one clock for each day")
+@with_control
 def test_a_further_shift_keeps_each_bags_clock(tmp_path, trigger):
     out = tmp_path / "out"
     for n in range(1 + trigger):
@@ -60,7 +60,7 @@ def test_a_further_shift_keeps_each_bags_clock(tmp_path, trigger):
     assert first_stamp(out, 1) == UNIX_S + 3600, "its lead is lost"
 
 
-@open_bug_with_control("it is deleted", "a shelf is taken to be the run's, whole")
+@with_control
 def test_overwriting_spares_an_export_that_was_moved_to_its_shift(tmp_path, trigger):
     out = tmp_path / "out"
     work(out, record(tmp_path / "monday", {0: drive(1)}))
@@ -72,7 +72,7 @@ def test_overwriting_spares_an_export_that_was_moved_to_its_shift(tmp_path, trig
     assert (export / "landmarks.csv").exists(), "it is deleted"
 
 
-@open_bug_with_control("it resumes", "only the ends of a generated log are compared")
+@with_control
 def test_a_scenario_that_was_edited_does_not_resume(tmp_path, trigger):
     mine, out, text = tmp_path / "mine.toml", tmp_path / "out", "robots = 2\nduration_s = 60\n"
     mine.write_text(text)

@@ -2,6 +2,7 @@
 
 import fcntl
 import http.client
+import itertools
 import os
 import re
 import shutil
@@ -155,7 +156,12 @@ class RunFolder:
         found = (
             strays_in(path, is_own) for path in (self.disk(0).parent, self.earlier) if not path.is_symlink()
         )
-        return [*(path for some in found for path in some), *strays_in(self.input, copies.__contains__)]
+        shelves = (RunFolder(run.parent) for run in sorted(self.shifts.glob(f"*/{self.manifest.name}")))
+        shelved = (strays_in(shelf.path, shelf._is_all_own) for shelf in shelves)
+        return [*itertools.chain(*found, *shelved), *strays_in(self.input, copies.__contains__)]
+
+    def _is_all_own(self, entry: Path) -> bool:
+        return entry.name in ENTRIES and self._own(entry) == [entry]
 
     def owns(self, path: Path) -> bool:
         """Whether `clear` would delete it."""

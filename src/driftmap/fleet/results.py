@@ -19,12 +19,11 @@ from driftmap.engines.registry import DEFAULT_ENGINE
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import FleetFile, RunFolder, fleet_id_at
 from driftmap.fleet.folders.manifest import Manifest, RemadeError, kept_source
-from driftmap.fleet.folders.shifts import FurtherShift, today
+from driftmap.fleet.folders.shifts import FurtherShift, is_on_clock
 from driftmap.fleet.offline import copy_of, started
 from driftmap.fleet.plan import Waiting
 from driftmap.formats.export import Trajectory
 from driftmap.formats.text import decoded_json
-from driftmap.formats.timeline import CLOCK_JUMP_S
 from driftmap.geometry import GROUPS
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
@@ -79,12 +78,19 @@ class _Belief:
 
     def overturns(self, other: "_Belief") -> bool:
         """Whether either has a landmark in the mine's frame outside the other's error bars."""
+        return self._differs(other, np.minimum)
+
+    def contradicts(self, other: "_Belief") -> bool:
+        """Whether they can't both be right about such a landmark."""
+        return self._differs(other, np.add)
+
+    def _differs(self, other: "_Belief", variance_of: np.ufunc) -> bool:
         ours, theirs = (x.landmarks.where(np.isin(x.landmarks.frames, MINE_FRAME)) for x in (self, other))
         _, own, rows = np.intersect1d(ours.ids, theirs.ids, return_indices=True)
         if not len(rows):
             return False
         sigmas = np.sqrt(
-            np.minimum(ours.covariances[own], theirs.covariances[rows]).diagonal(axis1=1, axis2=2)
+            variance_of(ours.covariances[own], theirs.covariances[rows]).diagonal(axis1=1, axis2=2)
         )
         return bool((np.abs(ours.means[own] - theirs.means[rows]) > _OUTSIDE_SIGMAS * sigmas).any())
 
@@ -136,22 +142,24 @@ def results_in(path: Path | str, robot: int | None, fleet_key: str, engine: str 
 
 
 def _in_agreement(ranked: list[_Belief], reader: "_Reader", may_overrule: bool) -> list[_Belief]:
-    """What the first has learnt since a robot stopped may move the map, and so may what that one knows."""
+    """What the first has learnt since a robot stopped or left may move the map, and so may that one's."""
     best = ranked[0]
-    behind = [x.robot for x in ranked if x.from_disk and x.is_behind(best)]
+    behind = [x.robot for x in ranked if (x.from_disk and x.is_behind(best)) or x.contradicts(best)]
     if best.from_disk:  # It may lead only by what it never shared.
         behind += [x.robot for x in ranked if not x.from_disk and best.is_behind(x)][:1]
-    if taught := reader.taught(behind, [best.robot]):
+    if taught := reader.taught(sorted({*behind}), [best.robot]):
         reader.notes.append(
             f"{_named(sorted(taught))}: behind robot {best.robot}, so placed with its evidence"
         )
     if wiser := sorted(robot for robot, each in taught.items() if may_overrule and each.overturns(best)):
-        linked = [x.robot for x in ranked if x.robot in best.evidence.included or x is best]
+        heard = {best.robot, *wiser}.union(*(taught[robot].evidence.included for robot in wiser))
+        linked = [x.robot for x in ranked if x.robot in heard]
         taught |= reader.taught(linked, [best.robot, *wiser[:MAX_WORKERS]])
-        reader.notes.append(
-            f"{_named(wiser)}: stopped with news that moves the map, so all are placed with it"
-        )
-    return [taught.get(each.robot, each) for each in ranked]
+        reader.notes.append(f"{_named(wiser)}: had news that moves the map, so all are placed with it")
+    ranked = [taught.get(each.robot, each) for each in ranked]
+    if apart := sorted(x.robot for x in ranked if x.contradicts(ranked[0])):
+        reader.notes.append(f"{_named(apart)}: on a map that contradicts robot {best.robot}'s")
+    return ranked
 
 
 def _named(robots: Iterable[int]) -> str:
@@ -258,14 +266,13 @@ class _Reader(ABC):
             return _Belief(robot, engine.landmarks(), trajectory, engine.evidence(), True)
 
     def _time_s(self, robot: int, item: Measurement) -> float:
-        """Counted from the source's `start_s`, which the export adds.
-
-        A feed's times count from the shift's start. A client may instead stamp by the input's own clock.
-        """
-        source, since_s = self.source, item.t - getattr(self.source, "start_t", 0.0)
-        if source and CLOCK_JUMP_S < getattr(today(source), "start_s", 0.0) <= since_s:
-            return item.t - getattr(source, "start_s", 0.0)
-        return source.time_of(robot, item) if isinstance(source, FurtherShift) else item.t
+        """Counted from the source's `start_s`, which the export adds."""
+        if isinstance(source := self.source, FurtherShift):
+            return source.time_of(robot, item)
+        start_s = getattr(source, "start_s", 0.0)
+        return (
+            item.t - start_s if source and is_on_clock(item.t, (0.0, source.duration_s), start_s) else item.t
+        )
 
     def _timed(self, robot: int, poses: Estimates, log: Iterable[Measurement]) -> Trajectory:
         """A pose's time is that of the first measurement to name it."""

@@ -3,6 +3,7 @@
 import gzip
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from copy import copy
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -141,6 +142,7 @@ class Recording:
         self._about = (
             decoded_json(self._files["about.json"], About) if "about.json" in self._files else About()
         )
+        self._delay_s = 0.0
         self._skipped_s, self._last_measurement_s = self._check_streams()
         self.start_s, self.grid = self._about.start_s + self._skipped_s, self._about.grid
         self.drawing_origin, self.leads_s = self._about.drawing_origin, self._about.leads_s
@@ -152,9 +154,17 @@ class Recording:
         self._check_truth()
         self.notes = self._notes.lines()
 
+    def delayed(self, by_s: float) -> "Recording":
+        """With that much added to every time in the shift, and the same times on its own clock."""
+        later = copy(self)
+        later._delay_s, later.start_s = self._delay_s + by_s, self.start_s - by_s
+        later.duration_s = max(self.duration_s + by_s, 0.0)
+        later._faults = [msgspec.structs.replace(event, t=event.t + by_s) for event in self._faults]
+        return later
+
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         items = (item for _, item in _decoded(self._streams[robot], _MEASUREMENTS, skip=first_seq))
-        return map(self._in_shift_time, items) if self._skipped_s else items
+        return map(self._in_shift_time, items) if self._skipped_s or self._delay_s else items
 
     def as_written(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         lines = _lines_as(self._streams[robot], decode_as_written, first_seq)
@@ -198,9 +208,9 @@ class Recording:
             yield number, event
 
     def _in_shift_time(self, item: Timed) -> Timed:
-        if not self._skipped_s:
+        if not (self._skipped_s or self._delay_s):
             return item
-        return msgspec.structs.replace(item, t=round(max(item.t - self._skipped_s, 0.0), 6))
+        return msgspec.structs.replace(item, t=round(max(item.t - self._skipped_s, 0.0) + self._delay_s, 6))
 
     def _check_streams(self) -> tuple[float, float]:
         """How much time before the first measurement is skipped, and the time of the last one."""

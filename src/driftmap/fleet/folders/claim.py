@@ -15,6 +15,7 @@ from driftmap.engines.registry import plain_name_of
 from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
 from driftmap.fleet.folders import changeover
 from driftmap.fleet.folders.inputs import (
+    fed_later_s,
     has_fed,
     is_same_day,
     lacks_what_was_fed,
@@ -30,7 +31,7 @@ from driftmap.fleet.roll import SEATS
 from driftmap.fleet.roster import claim_of, new_name
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
-from driftmap.robot.sqlite_disk import read_log
+from driftmap.robot.sqlite_disk import marked_in, read_log
 from driftmap.system.files import remove
 from driftmap.world import Shift, scenario_names
 
@@ -164,11 +165,17 @@ class Claim:
                 given = run.as_fed(plan, lambda day: FurtherShift(day, kept.earlier, folder, False))
                 if not (is_same_day(today(given), kept.today) and has_fed(given, folder)):
                     return None
+            if not self._in_place and _has_gone_on(RunFolder(Path(plan.after)), kept):
+                raise InputError(
+                    f"{plan.after} has measurements that came after {folder.path} began from it. To go on "
+                    f"with those, change --out or add --overwrite; to do without, give --from {folder.path}"
+                )
             return kept
         if not self._has_begun or (plan.settle_s is not None and len(plan.hosts) == 1):
             return None
         source = run.as_fed(plan)
-        if not has_fed(source, folder) or replaces_a_robot(source, folder, run.added):
+        is_retimed = not run.is_older and fed_later_s(source, folder)
+        if is_retimed or not has_fed(source, folder) or replaces_a_robot(source, folder, run.added):
             raise InputError(
                 f"the robots in {folder.path} were fed other measurements than {plan.input} now holds. For a "
                 "further shift give --from; or change --out, or add --overwrite"
@@ -280,6 +287,17 @@ def engine_in(path: Path) -> str | None:
 
 def _is_gone(name: str | None) -> bool:
     return name is not None and name not in scenario_names() and not Path(name).exists()
+
+
+def _has_gone_on(before: RunFolder, shift: FurtherShift) -> bool:
+    """Whether a log there has grown since that shift began from it. One that was set aside is ignored."""
+    pasts = shift.earlier.robots
+    aside = {robot for robot, past in pasts.items() if past.unheld == past.measurements} - {*shift.robots}
+    robots = {int(disk.name) for disk in before.disks() if disk.name.isdecimal()}
+    return any(
+        marked_in(before.disk(robot)) >= (pasts[robot].used if robot in pasts else 0)
+        for robot in robots - aside
+    )
 
 
 def _still_running(folder: RunFolder) -> str:

@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike
 
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.folders.ledger import entries_in
-from driftmap.fleet.folders.shifts import today
+from driftmap.fleet.folders.shifts import earlier_seqs, today
 from driftmap.fleet.plan import Plan
 from driftmap.formats.bags.files import write_ahead_file
 from driftmap.formats.g2o import truths_beside
@@ -71,8 +71,9 @@ def _files_in(folder: Path, *inside: Path) -> Iterator[Path]:
 
 
 def is_same_day(one: Source, other: Source) -> bool:
+    most = _compared_of(one, other.scenario_json() if isinstance(other, Shift) else b"")
     return (list(one.robots), one.duration_s) == (list(other.robots), other.duration_s) and all(
-        _agree(_ended(one, robot), _ended(other, robot), _compared_of(one)) for robot in one.robots
+        _agree(_ended(one, robot), _ended(other, robot), most) for robot in one.robots
     )
 
 
@@ -103,7 +104,8 @@ def lacks_what_was_fed(source: Source, kept: Source, folder: RunFolder) -> bool:
 
 def has_fed(source: Source, folder: RunFolder) -> bool:
     """Whether the logs in that folder are as the input has them, so that its rest can follow."""
-    most = _compared_of(source)
+    kept = folder.input / "scenario.json"
+    most = _compared_of(source, kept.read_bytes() if kept.is_file() else b"")
 
     def has_fed_robot(robot: int) -> bool:
         disk = folder.disk(robot)
@@ -114,6 +116,18 @@ def has_fed(source: Source, folder: RunFolder) -> bool:
             return True
 
     return all(list(in_parallel(has_fed_robot, source.robots, core_count())))
+
+
+def fed_later_s(source: Source, folder: RunFolder) -> float:
+    """How much later the logs in that folder date a measurement than the input does."""
+    for robot in source.robots:
+        first = earlier_seqs(source, robot)
+        first += bool(first)  # That one may be a `start` that is no part of the input.
+        with contextlib.suppress(InputError, OSError):
+            old = next(read_log(folder.disk(robot), first), None)
+            if old and (new := next(source.measurements(robot, first), None)) and _agree([old], [new], None):
+                return round(old.t - new.t, 6)
+    return 0.0
 
 
 def replaces_a_robot(source: Source, folder: RunFolder, added: Collection[int]) -> bool:
@@ -129,9 +143,9 @@ def replaces_a_robot(source: Source, folder: RunFolder, added: Collection[int]) 
 def fingerprint_of(source: Source) -> int:
     """Machines that have different copies of an input differ in it. It allows for their rounding."""
     if isinstance(source, Shift):
-        scenario = msgspec.json.decode(source.scenario_json())
-        scenario["mine"]["centre_lines"] = None  # Its path may differ.
-        return zlib.crc32(msgspec.json.encode(scenario) + _in_centimetres(np.vstack(source.centre_lines())))
+        return zlib.crc32(
+            _settings_in(source.scenario_json()) + _in_centimetres(np.vstack(source.centre_lines()))
+        )
     begun = (m for robot in source.robots for m in itertools.islice(source.measurements(robot), _COMPARED))
     return zlib.crc32(_in_centimetres([value for m in begun for value in getattr(m, "value", ())]))
 
@@ -157,9 +171,20 @@ def has_nearly_fed(source: Source, folder: RunFolder) -> bool:
     return False
 
 
-def _compared_of(source: Source) -> int | None:
-    """All of a file, which has been read whole anyway. A generated day has noise of its own everywhere."""
-    return _COMPARED if isinstance(today(source), Shift) else None
+def _settings_in(scenario: bytes) -> bytes:
+    settings = msgspec.json.decode(scenario)
+    settings["mine"]["centre_lines"] = None  # Its path may differ.
+    return msgspec.json.encode(settings)
+
+
+def _compared_of(source: Source, scenario: bytes) -> int | None:
+    """All of it, unless it is generated from that very scenario."""
+    with contextlib.suppress(msgspec.DecodeError, LookupError):
+        if isinstance(day := today(source), Shift) and _settings_in(day.scenario_json()) == _settings_in(
+            scenario
+        ):
+            return _COMPARED
+    return None
 
 
 def _agree(one: Iterable[Measurement | None], other: Iterable[Measurement | None], most: int | None) -> bool:

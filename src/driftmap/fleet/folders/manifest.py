@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from driftmap.fleet.folder import RunFolder, write_json
-from driftmap.fleet.folders.inputs import has_fed, has_nearly_fed
+from driftmap.fleet.folders.inputs import fed_later_s, has_fed, has_nearly_fed
 from driftmap.fleet.folders.shifts import Earlier, FurtherShift, day_of, today
 from driftmap.fleet.folders.succession import kept_earlier
 from driftmap.fleet.plan import Plan
@@ -19,7 +19,7 @@ from driftmap.fleet.roster import Roster, claim_of
 from driftmap.formats.data_set import DataSet
 from driftmap.formats.export import Renaming
 from driftmap.formats.g2o import truths_beside
-from driftmap.formats.recording import About, about
+from driftmap.formats.recording import About, Recording, about
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey
 from driftmap.model.source import FaultEvent, Source, Truth, truth_about
@@ -140,7 +140,9 @@ class Manifest:
 
     def as_fed(self, plan: Plan, whole: Callable[[Source], Source] = lambda day: day) -> Source:
         """That input, read as the run's release did if the logs show how. `whole` adds the shifts before."""
-        source = whole((plan := self.as_begun(plan)).open())
+        source = whole(day := (plan := self.as_begun(plan)).open())
+        if isinstance(day, Recording) and not self.is_older and (by_s := fed_later_s(source, self._folder)):
+            source = whole(day.delayed(by_s))  # Its earliest log has been added or taken out since.
         if not (self.is_older and isinstance(today(source), DataSet)) or has_fed(source, self._folder):
             return source
         unset = [pair for pair in _OLD_READING.items() if pair[0] not in plan.overrides]

@@ -22,6 +22,7 @@ from driftmap.formats.data_set import DataSet
 from driftmap.formats.export import Day, Renaming
 from driftmap.formats.frame import unheld
 from driftmap.formats.recording import About, Recording, about
+from driftmap.formats.timeline import CLOCK_JUMP_S
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.errors import InputError
@@ -63,6 +64,8 @@ class Earlier(msgspec.Struct, frozen=True):
     renaming: Renaming = Renaming()
     edition: int = 0  # 1 from release 0.4.2, whose clocks are whole, and whose lone letter is one robot.
     has_frame: bool = False  # Some log has a prior or a survey.
+    fed_t: dict[int, tuple[float, float]] = {}  # By shift, from 0: the first and last `t` of its input.
+    leads_s: dict[int, dict[int, float]] = {}  # Likewise: see `About`.
 
     def true_tags(self) -> dict[int, list[float]]:
         return (self.truth or Truth()).landmarks | self.tags
@@ -82,9 +85,21 @@ class _Opening(NamedTuple):
     is_declared: bool
 
 
+def earlier_seqs(source: Source, robot: int) -> int:
+    """How many of a robot's measurements are from the shifts before the present one."""
+    return source.earlier.robots.get(robot, Past()).measurements if isinstance(source, FurtherShift) else 0
+
+
 def today(source: Source) -> Source:
     """The input of the present shift alone."""
     return source.today if isinstance(source, FurtherShift) else source
+
+
+def is_on_clock(t: float, fed_t: tuple[float, float], clock_s: float) -> bool:
+    """Whether a client stamped by the input's own clock. A feed's `t` is in `fed_t`, and lacks `clock_s`."""
+    first_t, last_t = fed_t
+    start_s = first_t + clock_s
+    return start_s > CLOCK_JUMP_S and not first_t <= t <= last_t and abs(t - start_s) < abs(t - last_t)
 
 
 def day_of(source: Source | None) -> Day:
@@ -116,6 +131,8 @@ class FurtherShift:
         self._unheld = known.origin_robot if earlier.has_frame else None  # As in a converted data set.
         self._clocks_s = earlier.clocks_with(self.today)
         self.start_t = earlier.end_t  # It is added to the day's `t`, so that a log's times never go back.
+        self._leads_s = earlier.leads_s | {earlier.shifts: known.leads_s}
+        self._fed_t = earlier.fed_t | {earlier.shifts: (self.start_t, self.start_t + self.duration_s)}
         self._opening = cache(self._find_opening)
         added, retired = set(self.robots) - earlier.robots.keys(), earlier.robots.keys() - set(self.robots)
         note = f"shift {earlier.shifts + 1} of this fleet"
@@ -138,7 +155,10 @@ class FurtherShift:
         """On the clock of the input that it came from."""
         past = self._past(robot)
         starts = [*(past.shift_seqs or [0] * self.earlier.shifts), past.measurements]
-        return measurement.t + self._clocks_s[bisect.bisect_right(starts, measurement.seq) - 1]
+        shift, t = bisect.bisect_right(starts, measurement.seq) - 1, measurement.t
+        fed_t, clock_s = self._fed_t.get(shift, (0.0, self.start_t)), self._clocks_s[shift]
+        clock_s += self._leads_s.get(shift, {}).get(robot, 0.0)
+        return t if is_on_clock(t, fed_t, clock_s) else t + clock_s
 
     def first_pose(self, robot: int) -> int:
         """What is added to the day's pose ids. An old closure may name a pose that its peer never stored.

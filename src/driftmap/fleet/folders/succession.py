@@ -18,7 +18,7 @@ import msgspec
 
 from driftmap.fleet.folder import RunFolder, copy_disk
 from driftmap.fleet.folders.likeness import Likeness, moved_tags, repeat_in
-from driftmap.fleet.folders.shifts import Earlier, FurtherShift, Past, day_of, today
+from driftmap.fleet.folders.shifts import Earlier, FurtherShift, Past, day_of, earlier_seqs, today
 from driftmap.fleet.plan import Waiting
 from driftmap.formats.export import Renaming
 from driftmap.formats.recording import About, about
@@ -29,7 +29,7 @@ from driftmap.robot.admission import MAX_ID, Admitted, check_values, parse_batch
 from driftmap.robot.departures import departures_in
 from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.log import ENTRY_MEASUREMENTS, Log
-from driftmap.robot.sqlite_disk import LOG_FILE, MARK_FILE, SqliteDisk, read_batches, read_log
+from driftmap.robot.sqlite_disk import LOG_FILE, MARK_FILE, SqliteDisk, owner_of, read_batches, read_log
 from driftmap.system.cores import core_count, in_parallel
 from driftmap.system.files import locked, remove
 from driftmap.world import Shift
@@ -96,8 +96,13 @@ class Succession:
         return [r for r, log in logs if not log.flaw and (self._folder.disk(r) / LOG_FILE).exists()]
 
     def lacking(self) -> list[int]:
-        """The last shift's robots whose disks lack measurements that `keep_logs` has."""
-        worked = self._last.robots if self._last else self._logs
+        """The robots whose disks lack measurements that `keep_logs` has.
+
+        One that retired earlier has handed over, and counts only if no disk of the last shift is whole.
+        """
+        worked: Collection[int] = self._last.robots if self._last else self._logs
+        if all(self._logs[robot].past.unheld for robot in self.sound() if robot in worked):
+            worked = self._logs
         return [robot for robot, log in self._logs.items() if log.past.unheld and robot in worked]
 
     def _renamed_from(self, robot: int, used: int) -> int | None:
@@ -132,6 +137,8 @@ class Succession:
             seqs = tuple(min(seq, end) for seq in past.shift_seqs)
             past, used = Past(min(past.measurements, end), shift_seqs=seqs), min(used, end)
         held, flaw = (0, _differs(disk)) if robot in self._differing else _extent(disk, copy, end)
+        if held and (owner := owner_of(disk)) != robot:
+            held, flaw = 0, f"the log in {disk} is robot {owner}'s. Restore that folder, or move it away"
         base, in_base = (disk, held) if held >= past.measurements else (copy, _extent(copy)[0])
         used = max(used, past.measurements, held)
         in_base = min(in_base, used)
@@ -189,6 +196,7 @@ class Succession:
         tags = ((day and day.truth([])) or Truth()).landmarks
         # A vehicle that was added to an input's fleet is fed by a client, on a clock of its own.
         timed = logs.keys() & day.robots if day and not isinstance(day, Waiting) else logs.keys()
+        fed_t = {before.shifts: (before.end_t, before.end_t + day.duration_s)} if day else {}
         return Earlier(
             shifts=before.shifts + 1,
             robots=pasts,
@@ -206,6 +214,8 @@ class Succession:
             renaming=day_of(self._last).renaming() if self._last else renaming or before.renaming,
             edition=1,
             has_frame=before.has_frame or any(log.likeness.is_anchored for log in logs.values()),
+            fed_t=before.fed_t | fed_t,
+            leads_s=before.leads_s | {before.shifts: getattr(day or known, "leads_s", {})},
         )
 
     def check(self, shift: FurtherShift) -> None:
@@ -335,7 +345,7 @@ def _admissible(shift: FurtherShift, robot: int) -> Iterator[Measurement]:
         yield item
     if (admitted.newest_pose or 0) + shift.first_pose(robot) > MAX_ID:
         raise InputError(f"robot {robot}'s pose ids in {shift.name} are too high to follow its earlier ones")
-    posted = shift.as_written(robot, shift.earlier.robots.get(robot, Past()).measurements)
+    posted = shift.as_written(robot, earlier_seqs(shift, robot))
     try:
         while batch := list(itertools.islice(posted, ENTRY_MEASUREMENTS)):
             parse_batch(encode_batch(batch))

@@ -1,0 +1,44 @@
+"""Every measurement keeps the time on its own clock, whoever posted it and however many shifts follow."""
+
+import contextlib
+import random
+
+import msgspec
+import pytest
+
+from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.folders.manifest import kept_source
+from driftmap.robot.log import Log
+from driftmap.robot.sqlite_disk import SqliteDisk
+from tests.fleet.days import drive, record, stored, work
+
+
+def post(out, robot, log):
+    texts = [msgspec.Raw(msgspec.json.encode(item | {"seq": seq})) for seq, item in enumerate(log)]
+    with contextlib.closing(SqliteDisk(out / "robots" / str(robot), robot)) as disk:
+        Log(disk).store(0, texts, 1.0)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_stamps_outlast_late_logs_added_vehicles_and_further_shifts(tmp_path, seed):
+    """The first day is stopped halfway, and gains a log. Each day, a client posts for an added vehicle."""
+    draw, out, start_s, stamps = random.Random(seed), tmp_path / "out", 1.8e9, {}
+
+    def driven(robot, lead_s):
+        log = drive(draw.random(), 10, start_s=start_s + lead_s)
+        stamps.setdefault(robot, []).extend(item["t"] for item in log)
+        return log
+
+    day = record(tmp_path / "first", {0: driven(0, 0.0)})
+    work(out, day, most={0: 9}, finished=False, settle_s=None)
+    work(out, record(day, {1: driven(1, draw.uniform(-90, 30))}), finished=False, settle_s=None)
+    for number in range(3):
+        post(out, 10 + number, driven(10 + number, draw.uniform(-900, 900)))
+        start_s += draw.choice([3600, 86_400, 10**6])
+        work(out, record(tmp_path / str(number), {0: driven(0, 0.0)}), after=out)
+    post(out, 20, driven(20, draw.uniform(-900, 900)))
+
+    source = kept_source(RunFolder(out))
+    for robot, expected in stamps.items():
+        told = [source.time_of(robot, item) for item in stored(out, robot) if hasattr(item, "value")]
+        assert told == pytest.approx(expected, abs=1e-4, rel=0), robot
