@@ -19,6 +19,7 @@ _STOP = np.array([0, 1], dtype=np.int64)
 class Coverage:
     def __init__(self) -> None:
         self._bounds: dict[int, array[int]] = {}  # By robot: where each range starts, and has ended.
+        self._unshared: set[int] = set()  # The robots whose bounds no copy has, so that they may be changed.
         self.sizes: dict[int, int] = {}
 
     @classmethod
@@ -39,7 +40,7 @@ class Coverage:
 
     def copy(self) -> "Coverage":
         twin = Coverage()
-        twin._bounds, twin.sizes = {robot: own[:] for robot, own in self._bounds.items()}, self.sizes.copy()
+        twin._bounds, twin.sizes, self._unshared = self._bounds.copy(), self.sizes.copy(), set()
         return twin
 
     def meets(self, rows: Rows) -> bool:
@@ -82,8 +83,10 @@ class Coverage:
 
     def _flip(self, rows: Rows, sign: int) -> None:
         for robot, first, last in rows:
-            if (own := self._bounds.get(robot)) is None:
-                own = self._bounds[robot] = array("q")
+            if robot not in self._unshared:
+                self._unshared.add(robot)
+                self._bounds[robot] = array("q", self._bounds.get(robot, ()))
+            own = self._bounds[robot]
             self.sizes[robot] = self.sizes.get(robot, 0) + sign * (last - first + 1)
             for bound in first, last + 1:
                 if (at := bisect_left(own, bound)) < len(own) and own[at] == bound:
