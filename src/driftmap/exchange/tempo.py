@@ -2,16 +2,23 @@
 
 Most robots pass on little, and can nap for long. The few that carry others' traffic take short naps, and are
 preferred for that: as feeders, and for letters.
+
+A robot that is short of cores wakes late, and so reads its posts and its datagrams late. If that passed for a
+stop or a dead link, it would make more work for the same cores. So the robot allows for its lateness.
 """
 
 import math
+from collections import deque
 from typing import NamedTuple
 
-NAPS_S = (0.05, 0.125, 0.25, 0.5, 1.0)  # A datagram names its sender's by its place here.
+NAPS_S = (0.05, 0.125, 0.25, 0.5, 1.0, 2.0, 4.0, 8.0)  # A datagram names its sender's by its place here.
 RELAY_SHARE = 0.1  # A robot that feeds a neighbour this share of the sources is a relay.
 LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
 PRESSED_FOR_S = 0.5
 RELAYING_FOR_S = 1.0
+_RECENT_WAKES = 16
+_WAKES_A_POST = 6  # For its head, its body, the disk and the reply, with some to spare.
+_MOST_LATE_S = 4.0
 
 
 class Tempo(NamedTuple):
@@ -47,11 +54,26 @@ class Naps:
         self._economy_s = LEAST_ECONOMY_S
         self._measured_s = self._worked_s = self._pressed_until_s = self._relaying_until_s = -math.inf
         self._is_relay = True
+        self._delays_s = deque([0.0, 0.0], _RECENT_WAKES)
+        self._late_s = 0.0
+        self.post_delay_s = 0.0  # By how much its lateness may hold up the next measurements.
+
+    def note_delay(self, delay_s: float) -> None:
+        """It has woken so long after it meant to. One long delay is a freeze, which is over."""
+        self._delays_s.append(min(max(delay_s - NAPS_S[0], 0.0), _MOST_LATE_S))
+        self._late_s = sorted(self._delays_s)[-2]
+        if not self.tempo.hurried:
+            self._expect_measurements()
 
     def note_measurements(self, now_s: float) -> None:
         if (gap_s := now_s - self._measured_s) < MOST_ECONOMY_S:
             self._economy_s = min(max(1.4 * gap_s, 0.9 * self._economy_s, LEAST_ECONOMY_S), MOST_ECONOMY_S)
-        self._measured_s, self.economy_until_s = now_s, now_s + self._economy_s
+        self._measured_s = now_s
+        self._expect_measurements()
+
+    def _expect_measurements(self) -> None:
+        self.post_delay_s = _WAKES_A_POST * self._late_s
+        self.economy_until_s = self._measured_s + self._economy_s + self.post_delay_s
 
     def note_followers(self, share: float) -> None:
         """The largest share of the sources that any neighbour follows."""
@@ -73,8 +95,9 @@ class Naps:
         tempo = self.tempo
         if letters_relayed >= tempo.relay_letters:
             self._relaying_until_s = now_s + RELAYING_FOR_S
-        self.nap_s = nap_s = self._choose_nap_s(now_s)
-        self.napping = self._worked_s < self.heard_s < self._worked_s + nap_s
+        nap_s = self._choose_nap_s(now_s) + (0 if tempo.hurried else self._late_s)  # The engine needs a turn.
+        self.nap_s = max(each for each in NAPS_S if each <= nap_s + self._late_s)
+        self.napping = self._worked_s < self.heard_s < self._worked_s + nap_s + self._late_s
         self.tick_s = now_s + nap_s if tempo.hurried else min(now_s + nap_s, self.economy_until_s)
         self._worked_s = now_s
 
