@@ -9,6 +9,7 @@ from driftmap.audit.checks.clearance import examine_clearances
 from driftmap.audit.observed import Answer
 from driftmap.clearance import clearance_of
 from driftmap.fleet.auditing import routes
+from driftmap.model.errors import InputError
 from tests.audit.test_streamed import ITERATED
 from tests.audit.worlds import gallery, widened
 
@@ -50,6 +51,16 @@ def test_a_client_that_takes_too_little_drift_fails(monkeypatch, name, value):
     assert not findings_for(world, bare)[0].faults
     monkeypatch.setattr(f"driftmap.clearance.{name}", value)
     assert "more clearance than the batch" in findings_for(world, bare)[0].faults[0]
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_a_client_that_refuses_every_leg_fails(monkeypatch, dim):
+    def refusing(*_):
+        raise InputError("no tag fits")
+
+    monkeypatch.setattr("driftmap.clearance.clearance_of", refusing)
+    [finding] = findings_for(world := gallery(dim), world.answers()[0])
+    assert "gives no clearance for a route that passes tag" in finding.faults[0]
 
 
 def test_a_map_in_a_local_frame_has_no_route():

@@ -13,7 +13,6 @@ from driftmap.formats.recording import about, datum_of
 from tests.clearance.mines import in_degrees, towards, write
 from tests.clearance.test_drawings import ALONG_THE_DRIFT, in_space
 from tests.clearance.test_routes import clear, tags
-from tests.open_bugs import open_bug
 
 SYSTEMS = None, "EPSG:3857", "+proj=utm +zone=34 +datum=WGS84 +units=ft", "EPSG:32634"
 
@@ -97,10 +96,20 @@ def test_a_map_with_no_drawing_of_its_own_says_that_the_origin_is_assumed(tmp_pa
     assert found.least_m > 2.4 and found.is_origin_assumed
 
 
-@open_bug("the face has moved", "Only a fleet that began from a drawing knows a grid.")
-def test_a_moved_portal_moves_no_face_on_a_map_with_no_drawing_of_its_own(tmp_path):
-    found = clear([[10, 0], [61, 0]], Walls.read(draw(tmp_path, (-3, 0))), tags(ALONG_THE_DRIFT, 0.01))
-    assert found.least_m < 0, "the face has moved"
+def test_with_no_grid_a_moved_portal_cannot_be_told_from_a_longer_tunnel(tmp_path):
+    """Two mines share a drawing and a map. One was measured from today's portal, and one from 3 m within."""
+    path, known = draw(tmp_path, (-3, 0)), tags(ALONG_THE_DRIFT, 0.01)
+    for zero_m, room_m in (0, -1), (-3, 2):
+        walls = Walls.read(path, origin=in_degrees(in_space([[zero_m, 0]]))[0, :2])
+        found = clear([[10, 0], [61, 0]], walls, known)
+        assert found.least_m == pytest.approx(room_m - 0.05, abs=0.05)
+        assert not found.blind_m and not found.is_origin_assumed
+
+
+@pytest.mark.parametrize("origin", ["portal", [1], [1, np.nan], [20, 400]])
+def test_an_origin_that_is_no_place_is_refused(origin, tmp_path):
+    with pytest.raises(InputError):
+        Walls.read(draw(tmp_path), origin=origin)
 
 
 def saved_from_gda94(folder, crs, first_m=0, last_m=60):

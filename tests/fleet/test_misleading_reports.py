@@ -7,12 +7,12 @@ import pytest
 
 from driftmap import Fleet, RobotClient
 from tests.fleet.support import KEY, cut_power, driftmap, entries, eventually, finish, read_json
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 pytestmark = pytest.mark.long  # Real fleets, in real time.
 
 
-@open_bug_with_control("radios count as robots", "every id that is no station today is taken for a vehicle")
+@with_control
 def test_radios_that_were_taken_down_are_not_reported_as_dead_vehicles(tmp_path, trigger):
     monday = {"duration_s": 4, "stations.spacing_m": 100 if trigger else 400}
     with Fleet("demo", robots=2, speed=4, overrides=monday, out=tmp_path) as fleet:
@@ -22,7 +22,7 @@ def test_radios_that_were_taken_down_are_not_reported_as_dead_vehicles(tmp_path,
     assert re.search(r"demo: (\d+) robots and \d+ fixed radios, ", output)[1] == "2", "radios count as robots"
 
 
-@open_bug_with_control(r".* gives a peer_age_s", "measurements are dated by their second acknowledgement")
+@with_control
 def test_a_machines_lost_folder_is_not_blamed_on_its_peers_ages(machines, tmp_path, trigger):
     options = "--engine", "clustered", "--settle", 20, "--patience", 60
     processes = [machines(index, *options) for index in range(3)]

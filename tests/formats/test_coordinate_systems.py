@@ -7,8 +7,11 @@ import pytest
 from pyproj import CRS
 
 from driftmap.formats.gis import Projection
+from driftmap.formats.recording import about
 from driftmap.model.errors import InputError
+from driftmap.world import Shift
 from driftmap.world.centre_lines import read_drawing
+from driftmap.world.datum_shifts import Sheet
 from driftmap.world.grid import Grid
 from tests.world.test_centre_lines import drawn
 
@@ -68,14 +71,38 @@ def test_a_shift_that_proj_cannot_make_is_named(source, target, point, words):
     assert [words in note for note in notes] == [True] * bool(words)
 
 
-def test_a_mines_own_heights_have_their_offset_both_ways():
+def own_heights():
     metre = 'LENGTHUNIT["metre",1]'
-    own = (
+    return (
         f'COMPOUNDCRS["Mine",{CRS("EPSG:26913").to_wkt()},VERTCRS["Mine level",BASEVERTCRS["NAVD88 height",'
         'VDATUM["North American Vertical Datum 1988"],ID["EPSG",5703]],DERIVINGCONVERSION["Offset",'
         f'METHOD["Vertical Offset",ID["EPSG",9616]],PARAMETER["Vertical Offset",3000,{metre},'
         f'ID["EPSG",8603]]],CS[vertical,1],AXIS["height (H)",up,{metre}]]]'
     )
+
+
+@pytest.mark.parametrize(
+    ("first", "then"),
+    [
+        (("own", 3100), ("+5703", 100)),
+        (("+5703", 100), ("own", 3100)),
+        (("own", 3100), ("", 3100)),
+        (("own", 3100), ("", 100)),
+        (("", 100), ("own", 3100)),
+    ],
+)
+def test_a_drawing_that_is_saved_with_other_heights_stays_at_the_maps(tmp_path, first, then):
+    def saved(heights, z):
+        crs = own_heights() if heights == "own" else f"EPSG:26913{heights}"
+        return drawn(tmp_path, [[[5e5, 44e5, z], [500_100, 44e5, z]]], crs, dimension=3)
+
+    known = about(saved(*first))
+    later = Shift(saved(*then).scenario, sheet=Sheet(known.grid, known.marks()))
+    assert later.centre_lines()[0][:, 2] == pytest.approx(first[1])
+
+
+def test_a_mines_own_heights_have_their_offset_both_ways():
+    own = own_heights()
     assert Projection(Grid("EPSG:26913+5703"), own)(PORTAL)[0, 2] == pytest.approx(3100)
     assert Projection(Grid(own), "EPSG:26913+6357")(PORTAL)[0, 2] == pytest.approx(2900)
 

@@ -1,15 +1,18 @@
 """What the pages show where a robot is away, down or slow to solve, or has a short name."""
 
 import asyncio
+import time
+from types import SimpleNamespace
 
 import pytest
 
 from driftmap import Fleet
 from driftmap.formats import open_source
+from driftmap.view import beliefs
 from tests.fleet.support import corridor, eventually
-from tests.open_bugs import open_bug, with_control
+from tests.open_bugs import with_control
 from tests.view.browser import DRAWN, find, until, until_it_says
-from tests.view.mock_fleet import MockFleet
+from tests.view.mock_fleet import MockFleet, small_mine
 from tests.view.test_live_page import page_of
 from tests.view.test_robot_page import ROWS
 from tests.view.test_who_is_behind import ages, working_fleet
@@ -75,15 +78,24 @@ def test_find_takes_a_relays_label(tab, deep, trigger):
     assert tab.evaluate("live.picked.robot") == "10001", "another robot is picked"
 
 
-@open_bug("a ramp is taken for a level", "a robot's page guesses levels from the heights of its tags")
 def test_the_control_room_finds_no_level_that_the_live_page_lacks(tab, deep):
     tab.goto(page_of(deep))
     true_m = [level["middle"] for level in tab.evaluate("DATA.ground.levels")]
     tab.goto(deep.urls[10_000])
     until(tab, f"{DRAWN}?.landmarks")
-    for name in tab.locator("[name=level] option").all_text_contents()[1:]:
+    names = tab.locator("[name=level] option").all_text_contents()[1:]
+    assert len(names) == len(true_m)
+    for name in names:
         height_m = float(name.split()[-2])
         assert min(abs(height_m - each) for each in true_m) < 5, f"a ramp is taken for a level: {name}"
+
+
+def test_nor_does_a_robot_that_must_guess_the_levels_from_its_tags(tab, deep):
+    tab.goto(deep.urls[10_000])
+    until(tab, f"{DRAWN}?.landmarks")
+    true_m = [middle for middle, *_ in deep.robot(10_000).status().datum.levels]
+    guessed = tab.evaluate("live.map.levelsOf(live.map.scene.landmarks.positions, 'a frame of its own')")
+    assert [level["middle"] for level in guessed] == pytest.approx(true_m, abs=5)
 
 
 @with_control
@@ -120,3 +132,49 @@ def test_a_fleet_of_one_that_is_cut_off_is_not_called_settled(tab, trigger):
         tab.goto(page_of(fleet))
         until(tab, "live.fleet?.standings.every(({state}) => ['settled', 'behind'].includes(state))")
         assert tab.text_content("#phase") != "settled", "it is called settled"
+
+
+def test_a_robot_that_is_picked_again_does_not_show_its_old_map(tab, monkeypatch):
+    fleet, is_solving = small_mine(), False
+    answer = fleet._answer
+
+    async def slow_answer(request):
+        while is_solving and request.match_info["call"] == "snapshot":
+            await asyncio.sleep(0.01)
+        return await answer(request)
+
+    fleet._answer = slow_answer
+    with fleet.page() as url:
+        tab.goto(url + "#3")
+        until(tab, "Boolean(live.picked.landmarks)")
+        find(tab, "robot 4")
+        until(tab, "Boolean(live.picked.landmarks)")
+        monkeypatch.setattr(beliefs, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 300), False)
+        fleet.version, is_solving = 1, True
+        find(tab, "robot 3")
+        until(tab, "Boolean(live.picked.belief)")
+        has_a_map, is_solving = tab.evaluate("Boolean(live.picked.landmarks)"), False
+        assert not has_a_map
+        until(tab, "Boolean(live.picked.landmarks)")
+
+
+def test_an_added_vehicle_is_drawn_while_another_is_picked(tab):
+    with Fleet("demo", robots=2, overrides={"duration_s": 2}) as fleet:
+        fleet.robot(added := fleet.add()).post(corridor(0.0, 5)[:1])
+        tab.goto(page_of(fleet) + "#0")
+        until(tab, f"Boolean(live.map.scene?.robots.find(robot => robot.id === '{added}')?.position)")
+
+
+def test_a_robots_page_gives_ages_in_the_seconds_of_a_fast_shift(tab):
+    with Fleet("demo", robots=2, speed=8, overrides={"duration_s": 900, "rates.poses_per_s": 2}) as fleet:
+        eventually(lambda: fleet.robot(0).robots())
+        fleet.fault("isolate", 1)
+        tab.goto(fleet.urls[0])
+        until_it_says(tab, "#summary", "1 out of reach")
+        before_s = fleet.robot(0).robots()[1].age_s
+        eventually(lambda: fleet.robot(0).robots()[1].age_s > before_s + 24)
+        before_s = fleet.robot(0).robots()[1].age_s
+        shown_s = tab.evaluate(
+            "live.fetchBelief().then(() => (Date.now() - live.vehicles.at(-1).taken) / 1000)"
+        )
+        assert before_s <= shown_s <= fleet.robot(0).robots()[1].age_s

@@ -9,7 +9,7 @@ import pytest
 from driftmap.formats import open_source
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Sighting
-from tests.open_bugs import open_bug
+from driftmap.world import Shift
 from tests.world.test_centre_lines import drawn
 
 BEND = [[500 + 60 * np.sin(a), 60 - 60 * np.cos(a)] for a in np.linspace(0, 2, 41)]
@@ -93,24 +93,33 @@ def test_a_heading_that_holes_through_or_passes_a_fork_moves_no_tag(tmp_path, fo
     assert_kept({tag: before[tag] for tag in before.keys() & after.keys()}, after)
 
 
-@open_bug("tags have moved", "A drawing doesn't say from which end a line was dug.")
-def test_a_heading_that_is_drawn_from_its_face_holes_through_and_moves_no_tag(tmp_path):
-    loop = [[0, 0], [150, 0], [150, 60], [0, 60]]
-    before, after = (tags_of(drawn(tmp_path, [loop, [[50, y], [50, 0]]])) for y in (48, 60))
-    kept = [tag for tag in before.keys() & after.keys() if np.allclose(before[tag], after[tag])]
-    assert len(kept) >= len(before) - 1, "tags have moved"
+LOOP, DRIVE = [[0, 0], [150, 0], [150, 60], [0, 60]], [[500, 0], [700, 0]]
+# Two drawings, and a third that is either of them with a heading lengthened or a line added.
+GROWN_TWO_WAYS = {
+    "drawn from its face": [[LOOP, [[50, top], [50, foot]]] for top, foot in ((48, 0), (60, 12), (60, 0))],
+    "stub": [
+        [DRIVE, [[550, 0], [550, 6]], [[550, 6], [620, 50]]],
+        [DRIVE, [[550, 0], [550, 30]]],
+        [DRIVE, [[550, 0], [550, 30]], [[550, 6], [620, 50]]],
+    ],
+    "fork": [
+        [[[500, 0], [600, 0]], [[600, 0], [700, 14]]],
+        [[[500, 0], [630, 0]]],
+        [[[500, 0], [630, 0]], [[600, 0], [700, 14]]],
+    ],
+}
 
 
-@open_bug("tags have moved", "journal/bugs/bug-growth-past-a-stub-or-a-fork.md")
-@pytest.mark.parametrize("form", ["stub", "fork"])
-def test_growth_past_a_short_stub_or_a_slight_fork_moves_no_tag(tmp_path, form):
-    def lines(more_m):
-        if form == "fork":
-            return [[[500, 0], [600 + more_m, 0]], [[600, 0], [700, 14]]]
-        return [[[500, 0], [700, 0]], [[550, 0], [550, 6 + more_m]], [[550, 6], [620, 50]]]
-
-    before, after = (tags_of(drawn(tmp_path, lines(more_m))) for more_m in (0, 12))
-    assert len(before.keys() - after.keys()) <= 1, "tags have moved"
+@pytest.mark.parametrize("form", GROWN_TWO_WAYS)
+def test_a_drawing_that_has_two_pasts_needs_its_fleet_to_keep_the_tags_of_either(tmp_path, form):
+    """Each past is a plain heading whose ids count up from its mouth, so no one numbering suits both."""
+    *pasts, grown = GROWN_TWO_WAYS[form]
+    one, other = (tags_of(drawn(tmp_path, lines)) for lines in pasts)
+    clashes = sum(np.hypot(*np.subtract(one[x], other[x])) > 1 for x in one.keys() & other.keys())
+    too_many = len(one | other) - len(tags_of(drawn(tmp_path, grown)))  # For the spacing.
+    assert max(clashes, too_many) > 1
+    for hung in one, other:
+        assert_kept(hung, tags_of(Shift(drawn(tmp_path, grown).scenario, hung)))
 
 
 def test_a_share_of_a_drawn_mine_has_no_tags(tmp_path):

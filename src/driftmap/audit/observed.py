@@ -75,6 +75,7 @@ class Leg:
     points: Floats
     tags: Ints
     clearances_m: Floats
+    refusal: str = ""  # The client's error, if it raised one. The points are then the ends, with no tag.
 
 
 Legs = Callable[[Snapshot], Iterable[Leg]]

@@ -255,7 +255,11 @@ class Course:
         self._progress.show("cutting the robots off, and reading their logs back")
         record.isolations, record.read_backs = await asyncio.gather(probes.isolations(), probes.read_backs())
         record.killed, record.dead, record.unwitnessed = probes.killed, probes.dead(), self._unwitnessed
-        record.repeats, record.notes = probes.repeats, probes.notes
+        record.repeats, record.notes, record.has_returned = (
+            probes.repeats,
+            probes.notes,
+            self._roll.has_returned,
+        )
         if (lag_s := self._feeding.worst_lag_s) > BEHIND_S:
             record.notes.append(f"the feed fell up to {lag_s:.0f} s behind: the machine was too busy")
         record.failures = [*self._crew.failures(), *self._feeding.failures.values()]

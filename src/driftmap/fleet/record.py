@@ -54,6 +54,7 @@ class MachineRecord(msgspec.Struct):
     killed: list[int] = []  # By the probes, before the logs were read back.
     dead: list[int] = []  # Down or paused at the end, with a disk that should hold what was acknowledged.
     unwitnessed: bool = False  # As in `Harm`.
+    has_returned: bool = False  # Then `acknowledgements` lacks those from before it did.
     cuts: list[Cut] = []
     sent_bytes: list[tuple[int, int, int, int]] = []  # Sender, recipient, in all, and while settling.
     settling_bytes: dict[tuple[int, int], list[tuple[float, int]]] = {}  # By link: time, and bytes so far.

@@ -10,7 +10,7 @@ import numpy as np
 
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
-from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named, height_m, transformed
+from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named, datum_height_m, height_m, transformed
 
 if TYPE_CHECKING:
     from pyproj import CRS
@@ -83,8 +83,8 @@ class Projection:
         if self._name == self._grid.crs:
             return drawn
         moved = transformed(source := crs_named(self._grid.crs), self._crs, drawn)
-        above_datum_m = moved[:, 2:] * height_m(source) - _datum_height_m(source)
-        moved[:, 2:] = (above_datum_m + _datum_height_m(self._crs)) / height_m(self._crs)
+        above_datum_m = moved[:, 2:] * height_m(source) - datum_height_m(source)
+        moved[:, 2:] = (above_datum_m + datum_height_m(self._crs)) / height_m(self._crs)
         return moved
 
     def write(
@@ -151,17 +151,6 @@ def _missing_grids(source: "CRS", target: "CRS", point: Floats) -> list[str]:
         ways = TransformerGroup(source.to_2d(), target.to_2d(), area_of_interest=there)
     best = [] if ways.best_available else ways.unavailable_operations[0].grids
     return [grid.short_name for grid in best if not grid.available]
-
-
-def _datum_height_m(crs: "CRS") -> float:
-    """The height that it gives its own datum. Mines add a constant, so that no level is negative."""
-    from pyproj import CRS, Transformer
-
-    heights = crs.sub_crs_list[-1] if crs.is_compound else None
-    if heights is None or not heights.is_derived:
-        return 0.0
-    national = CRS.from_json_dict({"type": "VerticalCRS", **heights.to_json_dict()["base_crs"]})
-    return float(Transformer.from_crs(national, heights).transform(0.0, 0.0, 0.0)[2]) * height_m(crs)
 
 
 def _height_datum(crs: "CRS") -> str | None:

@@ -13,3 +13,6 @@ class Datum(msgspec.Struct, frozen=True):
     grid: dict[str, Any] | None = None  # As in `about.json`. None if the drawing is in plain metres.
     origin: tuple[float, ...] = ()  # What was then added to every point.
     marks: tuple[tuple[float, ...], ...] = ()  # Where some of the tunnels' ends are on the map.
+    levels: tuple[
+        tuple[float, ...], ...
+    ] = ()  # For its page, top first: a height, and the lowest and highest.

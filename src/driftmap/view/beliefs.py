@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from driftmap.view.sightings import Sightings
 
 OWN_PATH_POINTS = 1500
 PATHS_AT_ONCE = 8
+LEFT_S = 3.0  # A page asks for the robot that it shows once a second.
 
 _editions = itertools.count(1)  # One count for all, so that a robot followed afresh reuses no number.
 
@@ -46,13 +48,16 @@ class Follower:
         self._robot, self._caller, self._drawer, self._sightings = robot, caller, drawer, sightings
         self._account: Account | None = None
         self._answering = False
-        self._heard_s = self._fetched_s = 0.0
+        self._heard_s = self._fetched_s = self._asked_s = 0.0
         self._version, self._edition = "", 0
         self._marks: tuple[Marks, Marks] | tuple[None, None] = None, None
         self._undated: _Fetched | None = None
         self._status, self._map = Paced(self._hear, 0.5, longest_rest_s=0.5), Paced(self._fetch, 0.95)
 
     async def belief(self, edition: int) -> Belief:
+        was_left, self._asked_s = time.monotonic() > self._asked_s + LEFT_S, time.monotonic()
+        if was_left and not edition:  # It is picked again, and what it believed back then is no answer.
+            self._version, self._edition, self._marks, self._undated = "", 0, (None, None), None
         await self._status.refresh(0.5)
         if self._answering and not self._is_current():
             await self._map.refresh(0.5)
@@ -117,13 +122,13 @@ class Trail(msgspec.Struct):
 
 
 class Trails:
-    """Every robot's path as its owner believes it, for inputs with no simulator to place the robots."""
+    """Those robots' paths as their owners believe them, since no simulator places them."""
 
     def __init__(
         self, robots: Sequence[int], accounts: Mapping[int, Account], caller: Caller, drawer: Drawer
     ) -> None:
         self._accounts, self._caller, self._drawer = accounts, caller, drawer
-        self._most = min(path_share(len(robots)), OWN_PATH_POINTS)
+        self._most = min(path_share(len(robots) or 1), OWN_PATH_POINTS)
         self._versions = dict.fromkeys(robots, "")  # Those that have waited longest come first.
         self._trails: dict[int, Trail] = {}
         self._round = Paced(self._fetch_some, 1.0)

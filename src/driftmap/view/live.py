@@ -12,6 +12,7 @@ from aiohttp import web
 
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, Outcome
+from driftmap.fleet.folders.shifts import today
 from driftmap.fleet.orders import require_own_user
 from driftmap.model.errors import InputError
 from driftmap.model.source import stations_of
@@ -23,6 +24,7 @@ from driftmap.view.drawing import Drawer
 from driftmap.view.overview import Overview
 from driftmap.view.sightings import Sightings
 from driftmap.view.subject import Subject
+from driftmap.world import Shift
 
 HOST = "127.0.0.1"
 FOLLOWED = 8  # How many robots' maps are kept, for as many browsers.
@@ -38,7 +40,9 @@ class LivePage:
         subject = self._subject
         self._caller = Caller(self._session, subject.describe().urls())
         self._overview = Overview(subject, self._caller)
-        self._trails = Trails(self._overview.robots, self._overview.accounts, self._caller, self._drawer)
+        driven = day.robots if isinstance(day := today(subject.source), Shift) else ()
+        unplaced = sorted({*self._overview.robots} - {*driven})
+        self._trails = Trails(unplaced, self._overview.accounts, self._caller, self._drawer)
         self._sightings = Sightings(subject, self._caller)
         self._followers: dict[int, Follower] = {}  # The most recently asked for comes last.
 

@@ -12,7 +12,7 @@ from scipy.spatial import KDTree
 
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
-from driftmap.world.grid import Grid
+from driftmap.world.grid import Grid, crs_named
 
 _SAME_END_M = 0.15  # Degrees with six decimals round by less.
 _LONGEST_SHIFT_M = 10.0  # The ways between two datums differ by less.
@@ -30,7 +30,27 @@ class Sheet(NamedTuple):
         if self.marks and not self.grid.shares_a_datum(grid):
             marks = np.array(self.marks)[:, :2] - (self.grid.origin[:2] or 0.0)
             shift[:2] = _shift_onto(marks, self.grid.taken(points, grid)[:, :2])
+        shift[2] = self._rise_m(points, grid)
         return lambda drawn: self.grid.taken(drawn, grid) + shift
+
+    def _rise_m(self, points: Floats, grid: Grid) -> float:
+        """If either system names no heights, a program may have converted them or left them alone."""
+        rise_m, marks = self.grid.rise_m(grid), np.array(self.marks)
+        are_named = all(crs_named(each.crs).is_compound for each in (self.grid, grid))
+        if are_named or not rise_m or marks.shape[1:] != (3,):
+            return rise_m * are_named
+        lack_m = (
+            np.median((marks - (self.grid.origin or 0.0))[:, 2]) - np.median(points[:, 2]) * grid.units_m[2]
+        )
+        return rise_m if abs(lack_m - rise_m) < abs(lack_m) else 0.0
+
+    def is_but_for_rounding(self, grid: Grid) -> bool:
+        """Whether that is its own grid, as a drawing that was saved again would choose it."""
+        if not (self.marks and self.grid.can_take(grid) and grid.origin == self.grid.origin):
+            return False
+        marks = np.array(self.marks)
+        moves = self.grid.taken(grid.from_metres(marks), grid) + (grid.origin or 0.0) - marks
+        return bool(np.linalg.norm(moves, axis=1).max() <= _SAME_END_M)
 
 
 def _shift_onto(marks: Floats, plan: Floats) -> Floats:

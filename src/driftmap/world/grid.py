@@ -37,6 +37,17 @@ def height_m(crs: "CRS") -> float:
     return 1.0 if crs.is_geographic else first.unit_conversion_factor
 
 
+def datum_height_m(crs: "CRS") -> float:
+    """The height that it gives its own datum. Mines add a constant, so that no level is negative."""
+    from pyproj import CRS, Transformer
+
+    heights = crs.sub_crs_list[-1] if crs.is_compound else None
+    if heights is None or not heights.is_derived:
+        return 0.0
+    national = CRS.from_json_dict({"type": "VerticalCRS", **heights.to_json_dict()["base_crs"]})
+    return float(Transformer.from_crs(national, heights).transform(0.0, 0.0, 0.0)[2]) * height_m(crs)
+
+
 def transformed(source: "CRS", target: "CRS", points: Floats) -> Floats:
     """Easting or longitude comes first, as in GeoJSON. Heights stay as they are."""
     from pyproj import Transformer
@@ -98,8 +109,12 @@ class Grid(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
         plans = (crs_named(each.crs).to_2d().datum for each in (self, other))
         return len({datum and datum.name.removesuffix(" ensemble") for datum in plans}) == 1
 
+    def rise_m(self, other: "Grid") -> float:
+        """How much higher its heights are than that one's, for the same spot."""
+        return datum_height_m(crs_named(self.crs)) - datum_height_m(crs_named(other.crs))
+
     def taken(self, points: Floats, other: "Grid") -> Floats:
-        """Points in that one's coordinates, as metres on this grid. The origin is not added."""
+        """Points in that one's coordinates, as metres on this grid. Neither origin nor rise is added."""
         if other.crs != self.crs:
             points = transformed(crs_named(other.crs), crs_named(self.crs), points)
         return Grid(self.crs, self.portal, (*self.units_m[:2], other.units_m[2])).to_metres(points)

@@ -63,9 +63,27 @@ class Walls:
         self._roots = firsts[cells]
 
     @classmethod
-    def read(cls, path: str | PathLike[str], width_m: float | None = None) -> "Walls":
-        """From GeoJSON centre lines. `width_m` is for those that have no property of that name."""
-        return cls(*read_widths(Path(path), width_m))
+    def read(
+        cls, path: str | PathLike[str], width_m: float | None = None, origin: Sequence[float] | None = None
+    ) -> "Walls":
+        """From GeoJSON centre lines. `width_m` is for those that have no property of that name.
+
+        `origin` is where the map's x and y are zero, in the drawing's coordinates, if no robot knows that.
+        """
+        lines, widths_m, grid = read_widths(Path(path), width_m)
+        if origin is None:
+            return cls(lines, widths_m, grid)
+        try:
+            spot = np.append(np.asarray_chkfinite(origin, np.float64).reshape(2), 0.0)
+        except (TypeError, ValueError):
+            raise InputError(f"origin is two numbers, in the drawing's coordinates, not {origin!r}") from None
+        if grid:
+            onto = Grid.of(grid.crs, spot)
+            lines, spot = (
+                [onto.taken(grid.from_metres(x), grid) for x in lines],
+                onto.to_metres(spot[None])[0],
+            )
+        return cls([line - spot for line in lines], widths_m)
 
     @property
     def is_origin_assumed(self) -> bool:
@@ -74,7 +92,7 @@ class Walls:
 
     def laid_on(self, datum: Datum) -> "Walls":
         """The same walls in the metres of a map with that datum."""
-        if datum == Datum():
+        if not (datum.grid or datum.origin):
             return self
         if not (laid := self._laid) or laid[0] != datum:
             laid = self._laid = datum, self._moved_to(datum)

@@ -16,12 +16,13 @@ from driftmap.audit.solving.problem import MINE, UNKNOWN
 from driftmap.audit.solving.solution import SOLVED_M, Solution
 from driftmap.audit.streamed.abstract import whole
 from driftmap.model.answers import Snapshot
-from driftmap.model.arrays import Floats
-from driftmap.model.beliefs import Estimates
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import MINE_FRAME, Estimates
 from driftmap.model.source import Truth
 
 _ROUNDING_M = 1e-6
-_SIGHT_M, _DRIFT = 15.0, 0.02  # As the manual has them, whatever the client goes by.
+# As the manual has them, whatever the client goes by.
+_SIGHT_M, _DRIFT, _BELOW_M, _ABOVE_M = 15.0, 0.02, 1.0, 5.0
 
 
 def examine_clearances(
@@ -35,7 +36,7 @@ def examine_clearances(
         finding, snapshot, truth = Finding(snapshot.robot), whole(snapshot), auditor.truths([])
         for leg in legs_of(snapshot):
             _note(finding, leg, snapshot.landmarks, solution, truth)
-        findings += [finding] * bool(finding.clearances)
+        findings += [finding] * bool(finding.clearances or finding.faults)
     return findings
 
 
@@ -45,6 +46,21 @@ def _unseen_m(given: Leg, tags: Estimates) -> Floats:
     return (ranges_m - _SIGHT_M).clip(0)
 
 
+def _in_plain_sight(given: Leg, tags: Estimates) -> Ints:
+    """The sound tags that hang beside the route, between its walls and over its floor, if it has one."""
+    start, step = given.points[0], given.points[-1] - given.points[0]
+    shares = (tags.means - start)[:, :2] @ step[:2] / (step[:2] @ step[:2])
+    offsets = tags.means - start - np.outer(shares, step)
+    is_seen = (
+        (shares >= 0) & (shares <= 1) & (abs(offsets[:, :2] @ given.across - given.aside_m) < given.room_m)
+    )
+    if len(step) == 3:
+        is_seen &= (
+            (offsets[:, 2] > -_BELOW_M) & (offsets[:, 2] < _ABOVE_M) & (abs(step[2]) < np.hypot(*step[:2]))
+        )
+    return tags.ids[is_seen & np.isin(tags.frames, MINE_FRAME) & ~np.isin(tags.ids, tags.disputed)]
+
+
 def _note(
     finding: Finding,
     given: Leg,
@@ -52,6 +68,9 @@ def _note(
     solution: Solution,
     truth: Truth | None,
 ) -> None:
+    if (given.tags < 0).any() and len(seen := _in_plain_sight(given, tags)):
+        why = f": {given.refusal}" * bool(given.refusal)
+        finding.faults.append(f"gives no clearance for a route that passes tag {seen[0]}{why}")
     found = solution.variables.landmarks(given.tags)
     if (given.tags < 0).any() or UNKNOWN in found or not solution.ties.tied(found, MINE).all():
         return  # It claims no room, or else its map is at fault.

@@ -1,7 +1,7 @@
 """Asks for clearances as a client would, on straight legs between a robot's own poses."""
 
 from collections.abc import Iterator
-from contextlib import suppress
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -24,8 +24,7 @@ def legs_of(snapshot: Snapshot) -> Iterator[Leg]:
         return
     for start, end in pairwise(places[np.linspace(0, len(places) - 1, _LEGS + 1).astype(np.int64)]):
         if np.linalg.norm((end - start)[:2]) > _SHORTEST_M:
-            with suppress(InputError):  # No tag is in this leg's tunnel, so it is given no room.
-                yield _leg(start, end, tags)
+            yield _leg(start, end, tags)
 
 
 def _leg(start: Floats, end: Floats, tags: Estimates) -> Leg:
@@ -40,6 +39,10 @@ def _leg(start: Floats, end: Floats, tags: Estimates) -> Leg:
     line = start + _ASIDE_M * across + np.outer([-_BEYOND_M, length_m + _BEYOND_M], way)
     walls = Walls([np.pad(line, [(0, 0), (0, 3 - len(way))])], [_WIDTH_M])
     inside = tags.where(np.abs((tags.means - line[0]) @ across) <= _WIDTH_M / 2 + OVERBREAK_M)
-    given = clearance_of([start, start + length_m * way], walls, inside, lambda _: 0.0, CONFIDENCE, _RADIUS_M)
-    room_m = _WIDTH_M / 2 - _RADIUS_M
-    return Leg(across[:2], _ASIDE_M, room_m, CONFIDENCE, given.points, given.tags, given.clearances_m)
+    leg = partial(Leg, across[:2], _ASIDE_M, _WIDTH_M / 2 - _RADIUS_M, CONFIDENCE)
+    ends = np.array([start, start + length_m * way])
+    try:
+        given = clearance_of(ends, walls, inside, lambda _: 0.0, CONFIDENCE, _RADIUS_M)
+    except InputError as error:
+        return leg(ends, np.full(2, -1), np.full(2, -np.inf), str(error))
+    return leg(given.points, given.tags, given.clearances_m)

@@ -228,7 +228,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         isolations=[Repeat("isolation", answer(a), answer(b)) for r in records for a, b in r.isolations],
         noise_as_stated=not isinstance(today(source), DataSet),
         unlogged={robot: past.used for robot, past in pasts.items() if past.used > past.measurements},
-        inherited={robot: past.measurements for robot, past in pasts.items()},
+        inherited={robot: past.measurements for robot, past in pasts.items()} | _fed_unseen(source, records),
         queries=[
             Query(answer(x.snapshot), x.call, x.body, x.start, x.end, x.within_m, x.peers)
             for record in records
@@ -249,6 +249,16 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         stations=stations_of(source),
         legs_of=legs_of,
     )
+
+
+def _fed_unseen(source: Source, records: Iterable[MachineRecord]) -> dict[int, int]:
+    """By robot of a machine that has come back: how many measurements it may have taken in before it went."""
+    return {
+        robot: sum(each.t <= rows[0][0] for each in source.measurements(robot))
+        for record in records
+        for robot, rows in record.acknowledgements.items()
+        if record.has_returned and rows
+    }
 
 
 def _summed(series: Sequence[list[tuple[float, int]]]) -> list[tuple[float, int]]:

@@ -17,7 +17,7 @@ from driftmap.fleet.faults import Action, named
 from driftmap.fleet.folder import FleetFile, RunFolder, is_same_start
 from driftmap.fleet.folders.inputs import fingerprint_of
 from driftmap.fleet.folders.ledger import Ledger
-from driftmap.fleet.folders.shifts import FurtherShift
+from driftmap.fleet.folders.shifts import FurtherShift, today
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew, Member
 from driftmap.fleet.local.feeding import Feeding
@@ -28,6 +28,7 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import Cut
 from driftmap.fleet.roll import Roll
 from driftmap.formats.recording import datum_of
+from driftmap.model.datum import Datum
 from driftmap.model.errors import InputError
 from driftmap.model.source import FaultEvent, Source, relays_of, role_of
 from driftmap.radio.relay import Relay
@@ -74,7 +75,7 @@ class Machine:
     def __init__(self, job: Assignment, nursery: Nursery, progress: Progress, stack: contextlib.ExitStack):
         plan, layout = job.plan, job.layout
         self.job, self.progress, self._stack = job, progress, stack
-        self.clock, self._datum = nursery.clock, datum_of(job.source)
+        self.clock, self._datum = nursery.clock, _datum_for(job.source)
         options = f"{plan.fingerprint} {len(job.source.robots)} {job.source.duration_s}"
         options += f" {fingerprint_of(job.source)}" if len(plan.hosts) > 1 else ""
         self.roll = Roll(layout, job.index, options, plan.patience_s, self.clock, job.pace)
@@ -99,7 +100,8 @@ class Machine:
             earlier = job.source.earlier
             for robot, past in earlier.robots.items():
                 held = past.measurements - past.unheld * (robot in job.source.robots)
-                self.feeding.acknowledged[robot] = held - 1
+                if past.used or robot in job.source.robots:  # A radio that was taken down has left none.
+                    self.feeding.acknowledged[robot] = held - 1
             # The robots' time of day goes on from where it is, or their ages would fall.
             self.clock.least_lead_s = earlier.lead_s + job.pace.gain_s(0.0)
             self.clock.least_wall_s = earlier.stored_s
@@ -310,3 +312,7 @@ class Machine:
         if off != (member.robot in self._off_air):
             self._off_air ^= {member.robot}
             self.cuts.append(Cut(self.clock.now_s, member.robot, off))
+
+
+def _datum_for(source: Source) -> Datum:
+    return msgspec.structs.replace(datum_of(source), levels=tuple(getattr(today(source), "levels", list)()))

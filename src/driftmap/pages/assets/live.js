@@ -7,7 +7,7 @@ const STATE_BADGES = { settled: "held", behind: "warn", stalled: "broken", down:
 class Live {
   fleet = null;
   lost = false; // The server didn't answer in time when it was last asked.
-  trails = new Map(); // Each robot's path, where no simulator says where the robots are.
+  trails = new Map(); // The paths of the robots that no simulator places.
   trailEdition = 0;
 
   constructor() {
@@ -55,7 +55,7 @@ class Live {
     const answers = await Promise.all([
       ask("fleet"),
       ask(`robots/${picked.robot}/belief/${picked.edition}`),
-      this.fleet?.positions === null ? ask(`paths/${this.trailEdition}`) : [],
+      ask(`paths/${this.trailEdition}`),
     ]);
     clearTimeout(overdue);
     const [fleet, belief, trails] = answers;

@@ -143,7 +143,8 @@ class MapView {
 
   levelsOf(points, space) {
     const known = space === MINE && this.ground.levels.length;
-    return known ? this.ground.levels : levelsIn(points.filter((_, i) => i % 3 === 2));
+    const heights = points.filter((_, i) => i % 3 === 2);
+    return known ? this.ground.levels : levelsIn(heights, flatHeightsOf(points));
   }
 
   /** The spaces that hold anything, that of the picked robot's newest pose first. */

@@ -1,6 +1,7 @@
 // Landmarks and paths as the server packs them (see drawing.py), and what is worked out from them.
 
 const LEVEL_HEIGHT_M = 12;
+const RAMP_M = 30; // At 1:8 a ramp climbs more in this distance than its tags differ in height.
 
 class Marks {
   constructor(packed) {
@@ -72,8 +73,21 @@ function longestRadius([xx, xy, xz, yy, yz, zz]) {
   return Math.sqrt(mean + 2 * spread * Math.cos(angle));
 }
 
+/** The whole metres of height at which x, y, z points lie further apart than on one ramp. */
+function flatHeightsOf(points) {
+  const firsts = new Map();
+  const flat = new Set();
+  for (let i = 0; i < points.length; i += 3) {
+    const height = Math.round(points[i + 2]);
+    if (!firsts.has(height)) firsts.set(height, i);
+    const first = firsts.get(height);
+    if (Math.hypot(points[i] - points[first], points[i + 1] - points[first + 1]) > RAMP_M) flat.add(height);
+  }
+  return flat;
+}
+
 /** The bands of height, top first, that hold far more points than those just above and below. */
-function levelsIn(heights) {
+function levelsIn(heights, flat = new Set(heights.map(Math.round))) {
   const counts = new Map();
   for (const height of heights) counts.set(Math.round(height), (counts.get(Math.round(height)) ?? 0) + 1);
   const around = (middle) => {
@@ -82,7 +96,7 @@ function levelsIn(heights) {
       sum += counts.get(middle + step) ?? 0;
     return sum;
   };
-  const candidates = [...counts.keys()].sort(
+  const candidates = [...flat].sort(
     (a, b) => around(b) - around(a) || counts.get(b) - counts.get(a),
   );
   const middles = [];

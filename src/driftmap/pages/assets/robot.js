@@ -49,6 +49,7 @@ class Room {
     try {
       Object.assign(this, { status: await call("status", 4000), trouble: "", heard: new Date() });
       byId("locked").hidden = true;
+      this.map.ground.levels = this.status.datum.levels.map(([middle, low, high]) => ({ middle, low, high }));
     } catch (error) {
       this.trouble = error.message;
       byId("locked").hidden = error.cause !== 401;
