@@ -81,9 +81,12 @@ def between_outages(chain: Chain, open_steps: Bools) -> Ints:
     While steps lack an offset, the tags' reckoned places drift by it. Each step is judged by that drift over
     the fewest poses around it that could show an outage.
     """
-    dim, count = chain.group.dim, len(chain.steps)
-    points, variances = chain.sighted(steered(chain), np.arange(len(chain.sightings)))
+    dim, count, poses = chain.group.dim, len(chain.steps), steered(chain)
+    points, variances = chain.sighted(poses, np.arange(len(chain.sightings)))
     at, least_m = chain.seen_from[:, None], _least_offsets_m(chain)
+    ranges_m2 = np.square(points - poses[chain.seen_from, :dim]).sum() / max(len(points), 1)
+    turns_rad2 = (1 / np.einsum("nii->ni", chain.steps.roots)[:, dim:] ** 2).mean(axis=1)
+    noise_m2 = _step_variances(chain) + turns_rad2 * ranges_m2  # Of a tag's drift in one step.
     moments = np.hstack([at ** np.arange(3), points, at * points]) * (dim / variances)[:, None]
     sums = np.zeros((count + 2, len(chain.landmarks), moments.shape[1]))
     np.add.at(sums, (chain.seen_from + 1, chain.tracks), moments)
@@ -94,7 +97,7 @@ def between_outages(chain: Chain, open_steps: Bools) -> Ints:
         middles = firsts / np.maximum(weights, TINY)
         held = np.maximum((seconds - middles * firsts).sum(axis=(1, 2)), TINY)
         drifts_m = np.linalg.norm((products - middles * totals).sum(axis=1), axis=1) / held
-        spreads = 1 / held + _step_variances(chain)[places] / (2 * reach + 1)
+        spreads = 1 / held + noise_m2[places] / (2 * reach + 1)
         is_told = gate(dim, _SUDDEN) * spreads < least_m[places] ** 2
         shares[places[is_told]] = (drifts_m / least_m[places])[is_told]
         places, reach = places[~is_told], reach + 1 + reach // 4
