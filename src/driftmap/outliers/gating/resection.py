@@ -24,6 +24,7 @@ from driftmap.outliers.structure.trilateration import APART_M, RIVAL_ALARM, is_r
 _STRETCH_M = 40.0  # Odometry alone keeps so much path in shape.
 _MOST_STRETCHES, _MOST_SIGHTINGS, _FEW_SIGHTINGS = 3, 80, 20
 _STARTS, _STEPS, _LAST_STEPS, _LONGEST_TURN_RAD = 64, 20, 5, 0.5
+_AT_REST = 1e-3  # The share of its cost that a start may still lose in those last steps.
 _SEARCH_EFFORT = 200  # From all those starts, in a solver's steps.
 
 
@@ -150,17 +151,20 @@ def _motion(
     motions = _descended(group, motions, seen.only(some), residual, _STEPS)[0]
     placed = group.from_local(motions[:, None], points[some])
     motions = motions[np.sort(np.unique((placed / APART_M).round(), axis=0, return_index=True)[1])]
-    motions, misfits, information = _descended(group, motions, seen, residual, _LAST_STEPS)
-    placed = group.from_local(motions[:, None], points)
-    costs = robust_costs(misfits, dim)
-    best = int(costs.argmin())
+    costs, is_close = np.full(len(motions), np.inf), np.ones(len(motions), dtype=np.bool_)
+    for _ in range(_STEPS):  # A start that is still on its way to the best is no rival.
+        motions, misfits, information = _descended(group, motions[is_close], seen, residual, _LAST_STEPS)
+        before, costs = costs[is_close], robust_costs(misfits, dim)
+        placed, best = group.from_local(motions[:, None], points), int(costs.argmin())
+        is_close = costs < costs[best] + gate(group.dof, RIVAL_ALARM)
+        is_rival = is_close & (np.linalg.norm(placed - placed[best], axis=2).max(axis=1) > APART_M)
+        if np.allclose(costs[is_rival], before[is_rival], rtol=_AT_REST):
+            break
     agreeing = np.flatnonzero(misfits[best] < gate(dim))
-    is_apart = np.linalg.norm(placed - placed[best], axis=2).max(axis=1) > APART_M
     is_firm = np.linalg.eigvalsh(information[best])[0] > (FIRM_SIGMAS / APART_M) ** 2
-    has_rival = (costs[is_apart] < costs[best] + gate(group.dof, RIVAL_ALARM)).any()
     motion = motions[best].copy()
     motion[:dim] = group.from_local(motion, -centre)
-    return motion, agreeing, bool(is_firm and not has_rival)
+    return motion, agreeing, bool(is_firm and not is_rival.any())
 
 
 def _descended(
