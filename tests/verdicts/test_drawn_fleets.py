@@ -4,13 +4,10 @@ from itertools import count
 
 import pytest
 
-from tests.open_bugs import open_bug
 from tests.verdicts.drawn.mistakes import KINDS
 from tests.verdicts.drawn.trial import Trial
-from tests.verdicts.told import MISSED
 
-OPEN = {"noisy_camera": open_bug(MISSED, "a camera that looks seldom is noisier than it states")}
-FIRSTS = [pytest.param(first, marks=OPEN.get(kind, ()), id=kind) for first, kind in enumerate(KINDS)]
+FIRSTS = [pytest.param(first, id=kind) for first, kind in enumerate(KINDS)]
 
 
 def is_light(rig):

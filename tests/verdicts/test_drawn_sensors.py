@@ -48,9 +48,7 @@ def test_an_error_is_found_though_it_puts_its_own_evidence_in_doubt(seed):
     assert not Trial(seed).run().failures
 
 
-@pytest.mark.long
-@open_bug(MISSED, "ranges alone give no fit, so only jitter is found")
-@pytest.mark.parametrize("seed", [1031, 3030], ids=["late", "short"])
+@pytest.mark.parametrize("seed", [1031, 3030, 100072], ids=["late", "short on its second shift", "noisy"])
 def test_an_error_of_ranges_alone_is_covered(seed):
     failures = Trial(seed).run().failures
     assert not failures, failures[0]

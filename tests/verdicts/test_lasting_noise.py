@@ -1,11 +1,11 @@
 """Sightings whose noise is as large as they state, but much the same from one look to the next."""
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import Camera, Mine, go, stop
-from tests.verdicts.told import DISPUTED, played
+from tests.verdicts.told import played
 
 
-@open_bug_with_control(DISPUTED, "journal/bugs/bug-lasting-noise-disputes-a-tag.md")
+@with_control
 def test_noise_that_lasts_disputes_no_sound_tag(trigger):
     mine, noise, correlation = Mine(1, 40).hang_tags(), {}, 0.95 * trigger
     mine.drive(0, [stop(20), go(30, 2)], Camera(roughness=0), hz=10)

@@ -1,6 +1,6 @@
 """Faults beside the last tag of a tunnel, where little else can tell them apart."""
 
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise
 from tests.verdicts.told import played
 
@@ -17,7 +17,7 @@ def test_a_stand_that_begins_at_the_last_tag_is_covered(trigger):
     played(mine).require_covered()
 
 
-@open_bug_with_control(UNDISPUTED, "journal/bugs/bug-move-passes-for-long-wheels.md")
+@with_control
 def test_the_last_tags_move_along_the_tunnel_is_disputed(trigger):
     mine = Mine(23, 40).hang_tags(12, last_m=34)
     mine.move_tag(3, [-0.3 * trigger, 0], after_s=45)

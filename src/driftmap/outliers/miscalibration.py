@@ -3,6 +3,7 @@
 Owners state the part b of η that their own paths show to be error, and that moves the map by Σ b. They can't
 see a stretch that wheels and camera share, nor anything where there are no tags. So each robot with raw path
 or with strained sums of its own has a stretch, a wheel scale and a gyro bias as unknowns, as has the fleet.
+Sensors may change between drives, so the most strained drives have those too.
 
 With O their offsets in the claims' coordinates, they move the map by M = Σ Jᵀ Λ O, and have the information
 Oᵀ Λ O − Oᵀ Λ J M. Their spread is chosen by the marginal likelihood, and is nil unless another wins by a
@@ -37,8 +38,10 @@ from driftmap.gaussian.table import Row
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.calibration_trial import testimony
 from driftmap.outliers.gating.noise import overall_scale
+from driftmap.outliers.lone_sightings import true_variances
 from driftmap.outliers.own_sums import OwnSums
 from driftmap.outliers.stated_errors import Admitted, admitted
+from driftmap.outliers.structure.drives import drives_of
 from driftmap.outliers.tilt_offsets import Lean, Leaning, unheeded
 
 _KINDS = 3  # A stretch, the wheels' scale and the gyro's bias.
@@ -47,6 +50,7 @@ _LONE_SPREAD = 2.8  # One robot may be further off than a fleet is.
 _PRICE = gate(1, 1e-3)  # In χ², for each kind of error that is not nil.
 # Each robot's unknowns cost three solves. Beyond so many slots, the least strained have none.
 _MOST_SLOTS, _FEWEST_ROBOTS, _MOST_ROBOTS = 100_000, 3, 32
+_MOST_DRIVES = 3  # With unknowns of their own besides.
 _SAMPLES = 128  # Their sigmas are good to 6%.
 _WAVES, _PLACE_M = 4, 50.0  # A robot's part of a sum is much the same over that distance.
 _UNSURE = 1.1**2  # On Σ, where errors are common. It is for the owners' own errors in estimating them.
@@ -85,6 +89,7 @@ class Correction(NamedTuple):
     pulls: Floats  # The same: the η that they state in place of offsets.
     stretches: Floats  # By claim. A factor's is among its offsets too.
     bias: Floats  # By row of the tables.
+    variances: dict[int, float]  # By claim: of the lone sightings that are noisier than they state.
     is_jitter_noise: bool = False
 
 
@@ -92,6 +97,7 @@ class _Stated(NamedTuple):
     """What the factors say of their sensors, by coordinate."""
 
     robot: Ints
+    drive: Ints
     likely: Floats  # The offsets of a likely error of each kind.
     known: Floats  # Those of the errors that the owner has found.
     bias: Floats  # And any η that it states in their place.
@@ -102,7 +108,7 @@ class _Seen(NamedTuple):
 
     information: Floats
     scores: Floats
-    kinds: Ints
+    robots: Ints
     is_shown: bool
 
 
@@ -125,7 +131,11 @@ class Miscalibration:
         self._excess = np.append(
             np.zeros(problem.first_row), row_excess.clip(0) / np.where(held > 0, held, np.inf)
         )
+        self._variances = true_variances(solution)
         self._noisy = unstated_noise(problem, solution.is_jitter_noise)
+        self._noisy |= {
+            n: variance / noise - 1 for n, variance in self._variances.items() if variance > noise
+        }
         first, (starts, columns, entries) = problem.first_row, problem.factor_information
         of_factors = csr_array((entries * self._used[columns], columns, starts), shape=(first, first))
         bias = np.append(of_factors @ stated.known + stated.bias, row_bias) * self._used
@@ -140,7 +150,7 @@ class Miscalibration:
         # Only stretches have offsets in the tables: the fleet's, which is first, and the suspects'.
         most = int(np.clip(_MOST_SLOTS // self._jacobian.shape[1], _FEWEST_ROBOTS, _MOST_ROBOTS))
         suspects = sums.suspects()[:most]
-        offsets, kinds, robots = _unknowns(stated, of_factors, force[:first], most, suspects)
+        offsets, robots = _unknowns(stated, of_factors, force[:first], most, suspects)
         pulls, of_tables = of_factors @ offsets, self._pull(lengths[:, None])[:, 0]
         loads = np.column_stack([self._jacobian[:first].T @ pulls, self._jacobian.T @ bias])
         loads[:, 0] += self._jacobian.T @ of_tables
@@ -159,7 +169,8 @@ class Miscalibration:
         if (later := _of_hindsights(solution, flaws[:, 0]) * self._used).any():
             scores[::_KINDS] -= self._jacobian.T @ later @ moves[:, :-1:_KINDS]
             scores[0] += lengths @ later
-        self._seen = _Seen(information / noise, scores / noise, kinds, owned.is_sure or bool(stretched))
+        noise = max(noise, owned.lasting)  # Its slow swings would pass for errors.
+        self._seen = _Seen(information / noise, scores / noise, robots, owned.is_sure or bool(stretched))
         if solution.calibrated is not None and not (self._noisy or self._excess.any() or stretched):
             moves[:, -1] = _moved_from(solution.calibrated, solution)
         self._stated, self._offsets, self._row_bias = stated, offsets, flaws[:, 0]
@@ -240,15 +251,15 @@ class Miscalibration:
 
     def stretch_of(self, robot: int | None) -> float:
         """The share by which its path seems too long, besides any that it has published."""
-        own = self._means[_KINDS::_KINDS][self._robots == robot]
+        own = self._means[_KINDS::_KINDS][self._robots == robot][:1]
         return float(self._means[0] + own.sum()) * STRETCH
 
     def _tried(self, anchors: Ints) -> tuple[Floats, Floats] | None:
         """As `_posterior`. None unless it explains more witnesses than it has unknowns to do so with."""
         if not (more := testimony(self._solution, anchors, self._slopes, self._noise)):
             return None
-        information, scores, kinds, is_shown = self._seen
-        means, root = _posterior(information + more.information, scores + more.scores, kinds, is_shown)
+        information, scores, robots, is_shown = self._seen
+        means, root = _posterior(information + more.information, scores + more.scores, robots, is_shown)
         freedom = round(np.trace(root.T @ more.information @ root))
         return (means, root) if means.any() and more.witnesses > freedom else None
 
@@ -263,6 +274,7 @@ class Miscalibration:
             self._stated.bias + pulls,
             stretches * STRETCH,
             self._row_bias + bias,
+            self._variances,
             self._solution.is_jitter_noise,
         )
 
@@ -367,18 +379,28 @@ def _stretched(
 
 def _unknowns(
     stated: _Stated, information: csr_array, force: Floats, most: int, suspects: Ints
-) -> tuple[Floats, Ints, Ints]:
-    """Their offsets in the factors, kinds and robots. The fleet's come first, and the suspects' next."""
-    own, (robots, label) = stated.likely, np.unique(stated.robot, return_inverse=True)
-    strain, weight = (
-        np.array([np.bincount(label, column, len(robots)) for column in (own * x).T])
-        for x in (force[:, None], information @ own)
-    )
-    order = np.argsort(-(strain**2 / (1 + weight)).sum(axis=0), kind="stable")
-    raw = robots[order[weight[-1, order] > 0]]
+) -> tuple[Floats, Ints]:
+    """Their offsets in the factors, and whose they are.
+
+    The fleet's come first, then the suspects' and other robots', and then those of each drive of several.
+    """
+    own, pulls = stated.likely, (force[:, None], information @ stated.likely)
+
+    def by_strain(labels: Ints) -> Ints:
+        """A coordinate of each label that has raw path."""
+        _, firsts, label = np.unique(labels, return_index=True, return_inverse=True)
+        strain, weight = (
+            np.array([np.bincount(label, column, len(firsts)) for column in (own * x).T]) for x in pulls
+        )
+        order = np.argsort(-(strain**2 / (1 + weight)).sum(axis=0), kind="stable")
+        return firsts[order[weight[-1, order] > 0]]
+
+    raw, drives = stated.robot[by_strain(stated.robot)], by_strain(stated.drive)
     chosen = np.append(suspects, raw[~np.isin(raw, suspects)])[:most]
-    offsets = np.hstack([own, *(own * (stated.robot == each)[:, None] for each in chosen.tolist())])
-    return offsets, np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(chosen)) % _KINDS), chosen
+    robots, counts = np.unique(stated.robot[drives], return_counts=True)
+    drives = drives[np.isin(stated.robot[drives], np.intersect1d(chosen, robots[counts > 1]))][:_MOST_DRIVES]
+    parts = [*(stated.robot == chosen[:, None]), *(stated.drive == stated.drive[drives, None])]
+    return np.hstack([own, *(own * part[:, None] for part in parts)]), np.append(chosen, stated.robot[drives])
 
 
 def _leeway(eras: dict[int, list[Calibration]], robots: Ints) -> Floats:
@@ -387,11 +409,12 @@ def _leeway(eras: dict[int, list[Calibration]], robots: Ints) -> Floats:
     return np.kron([0.0, *(sigmas.get(robot, 0.0) for robot in robots.tolist())], [0.0, 0.0, _PRICE**0.5])
 
 
-def _posterior(information: Floats, scores: Floats, kinds: Ints, is_shown: bool) -> tuple[Floats, Floats]:
+def _posterior(information: Floats, scores: Floats, robots: Ints, is_shown: bool) -> tuple[Floats, Floats]:
     """The mean and a root of the covariance, under the spreads that explain the scores best.
 
     Unless an owner has shown an error, cameras agree with wheels. A stretch then takes an error in both.
     """
+    kinds = np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(robots)) % _KINDS)
     prices = _PRICE * np.tile([1 if is_shown else 2, 1, 1], 2)
     if not (np.isfinite(information).all() and np.isfinite(scores).all()):
         return np.zeros(len(kinds)), np.empty((len(kinds), 0))
@@ -399,10 +422,11 @@ def _posterior(information: Floats, scores: Floats, kinds: Ints, is_shown: bool)
     axes, values = axes[:, values > 0], values[values > 0]  # A score with no information would run away.
     information, scores = (axes * values) @ axes.T, axes @ (scores @ axes)
     cost, *found = _likeliest(information, scores, kinds, prices)
-    if found[0][_KINDS:].any() and (count := len(kinds) // _KINDS - 1) > 1:
+    if found[0][_KINDS:].any() and (count := len(np.unique(robots))) > 1:
         # Peers that agree are hardly off alike, so one robot may be to blame, if no other would do.
         gains = (scores**2 / (1 + information.diagonal())).reshape(-1, _KINDS)[1:].max(axis=1)
-        is_free = np.isin(np.arange(len(kinds)) // _KINDS, (0, 1 + gains.argmax()))
+        is_blamed = robots == robots[gains.argmax()]
+        is_free = np.append(True, is_blamed).repeat(_KINDS)
         alone, means, root = _likeliest(
             information * np.outer(is_free, is_free),
             scores * is_free,
@@ -410,7 +434,7 @@ def _posterior(information: Floats, scores: Floats, kinds: Ints, is_shown: bool)
             prices,
             (*_SPREADS, _LONE_SPREAD),
         )
-        if alone + 2 * np.log(count) < cost and np.ptp(np.sort(gains)[-2:]) > _PRICE:
+        if alone + 2 * np.log(count) < cost and gains.max() - gains[~is_blamed].max() > _PRICE:
             return means, root * is_free[:, None]
     return found[0], found[1]
 
@@ -432,11 +456,11 @@ def _likeliest(
 
 
 def common_correction(problem: Problem) -> Correction | None:
-    """That of the errors which owners state, if they are common. It takes no solve."""
-    if not (owned := admitted(problem)).is_common:
+    """That of the errors which owners state, if they are common or noise lasts. It takes no solve."""
+    if not ((owned := admitted(problem)).is_common or owned.lasting > 1):
         return None
     stated = _stated(problem, np.zeros(problem.first_row), owned)
-    return Correction(stated.known, stated.bias, np.zeros(len(problem.claims)), owned.flaws[:, 0])
+    return Correction(stated.known, stated.bias, np.zeros(len(problem.claims)), owned.flaws[:, 0], {})
 
 
 def unstated_noise(problem: Problem, is_jitter_noise: bool) -> dict[int, float]:
@@ -494,4 +518,4 @@ def _stated(problem: Problem, d: Floats, owned: Admitted) -> _Stated:
     offsets[runs(starts, ints(given))] = np.concatenate([offsets[:0], *given.values()])
     known = np.einsum("nk,nk->n", offsets, owned.errors[claim_of])
     kinds = np.column_stack([stretch * STRETCH, (offsets * likely)[:, [WHEELS, YAW]]])
-    return _Stated(robot, kinds, known, bias)
+    return _Stated(robot, drives_of(problem)[problem.anchor[claim_of]], kinds, known, bias)

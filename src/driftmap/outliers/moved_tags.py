@@ -28,6 +28,7 @@ from driftmap.outliers.hypotheses.moves import (
     robots_of,
     sighting_ends,
 )
+from driftmap.outliers.hypotheses.suspects import FALSE_ALARM
 from driftmap.outliers.inliers import IN
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.structure.joining import IN_VIEW_M
@@ -69,6 +70,8 @@ def _moves_in(selection: Selection) -> list[Move]:
     scale, keys = max(selection.inliers.scale, selection.drift), solution.problem.keys
     while move := likeliest_move(solution, scale):
         node = int(keys.find_landmarks(solution.problem.keys.ids_of(np.array([move.node])))[0])
+        if not move.gain > _most_variance(selection, node) * gate(solution.problem.group.dim, FALSE_ALARM):
+            break
         if any(node == each.node for each in moves):
             break  # A third place is for the selection to find.
         if len(moves) > _MOST_MOVED * len(keys.landmarks) or _is_a_slip(solution, move, scale):
@@ -84,6 +87,14 @@ def _moves_in(selection: Selection) -> list[Move]:
             break
         moves.append(move._replace(ends=_at_the_lesser_place(solution, node)))
     return moves
+
+
+def _most_variance(selection: Selection, node: int) -> float:
+    """Of the mean of that landmark's sightings in any claim, over the stated."""
+    problem, of_lone = selection.solution.problem, selection.miscalibration.correction.variances
+    claims = problem.end_claim[problem.end_node == node].tolist()
+    stated = (own.lasting for at in claims if (own := problem.claims[at].calibration))
+    return max([1.0, *stated, *(of_lone.get(at, 1.0) for at in claims)])
 
 
 def _is_a_slip(solution: Solution, move: Move, scale: float) -> bool:

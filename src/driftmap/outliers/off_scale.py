@@ -52,16 +52,16 @@ def off_scale(given: Ends, source: Ints, misfits: Callable[[int, int], bool]) ->
     lengths = np.log(np.maximum(np.linalg.norm(points[rows] - points[other.data - 1], axis=1), 1e-9))
     width = int(source.max()) + 1
     labels = pair * width + source[claim[ends[rows]]]
-    keys, lengths = _medians(labels, lengths)
+    keys, lengths = medians(labels, lengths)
     is_steady = np.bincount(keys.searchsorted(labels), np.where(is_lone[rows], 1, STEADY)) >= STEADY
     (pair, owner), lengths = np.divmod(keys[is_steady], width), lengths[is_steady]
     shortest = np.full(len(a), np.inf)
     np.minimum.at(shortest, pair, lengths)
-    sigmas_m = _medians(labels, given.sigma_m[ends[np.stack([rows, other.data - 1])]].max(axis=0))[1]
+    sigmas_m = medians(labels, given.sigma_m[ends[np.stack([rows, other.data - 1])]].max(axis=0))[1]
     is_sharp = sigmas_m[is_steady] < ROUGH * np.exp(shortest[pair])
     pair, owner, lengths = pair[is_sharp], owner[is_sharp], lengths[is_sharp]
 
-    pairs, typical = _medians(pair, lengths)
+    pairs, typical = medians(pair, lengths)
     sizes = np.bincount(pair)[pair]
     errors = np.where(sizes > 2, lengths - typical[pairs.searchsorted(pair)], np.nan)
     for i, j in np.flatnonzero(sizes == 2).reshape(-1, 2).tolist():
@@ -77,7 +77,7 @@ def off_scale(given: Ends, source: Ints, misfits: Callable[[int, int], bool]) ->
     return found
 
 
-def _medians(labels: Ints, values: Floats) -> tuple[Ints, Floats]:
+def medians(labels: Ints, values: Floats) -> tuple[Ints, Floats]:
     """The labels in order, and the median of each one's values."""
     keys, firsts, counts = np.unique(np.sort(labels), return_index=True, return_counts=True)
     ranked = values[np.lexsort((values, labels))]

@@ -5,6 +5,7 @@ Among tags it counts once its owner is sure. And the more of all path is surely 
 that the errors in the rest are real too.
 """
 
+from statistics import median_high
 from typing import NamedTuple
 
 import numpy as np
@@ -25,9 +26,14 @@ class Admitted(NamedTuple):
     is_sure: bool  # Some owner is.
     is_common: bool
 
+    @property
+    def lasting(self) -> int:
+        """As in the typical owner's `Calibration`."""
+        return median_high([max(era.lasting for era in own) for own in self.eras.values()] or [1])
+
 
 def admitted(problem: Problem) -> Admitted:
-    flaws, eras, held = _flaws(problem), _eras(problem), tables.diagonal(problem.tables.upper)
+    flaws, eras, held = _flaws(problem), eras_of(problem), tables.diagonal(problem.tables.upper)
     of_sums = flaws[:, 2].sum() / held.sum() if held.sum() > 0 else 0.0
     of_raw = sum(any(each.is_sure for each in own) for own in eras.values()) / max(len(eras), 1)
     sure = float(max(of_sums, of_raw))
@@ -45,7 +51,7 @@ def _flaws(problem: Problem) -> Floats:
     return flaws
 
 
-def _eras(problem: Problem) -> dict[int, list[Calibration]]:
+def eras_of(problem: Problem) -> dict[int, list[Calibration]]:
     """Each is the best informed of those on its raw path. The newest of them says where the era began."""
     stated = {
         x.factor.anchor: own

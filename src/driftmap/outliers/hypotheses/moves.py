@@ -15,7 +15,7 @@ from scipy.linalg import block_diag
 from scipy.sparse import csr_array
 
 from driftmap.gaussian import regular
-from driftmap.gaussian.calibration import WHEELS, YAW, likely_errors
+from driftmap.gaussian.calibration import WHEELS, YAW, Calibration, likely_errors
 from driftmap.gaussian.factor import Factor, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
@@ -26,6 +26,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.chi_squared import Tester
 from driftmap.outliers.hypotheses.resolution import VOUCHING
 from driftmap.outliers.hypotheses.suspects import FALSE_ALARM, FEWEST_TRACKS
+from driftmap.outliers.stated_errors import eras_of
 from driftmap.outliers.structure import forest
 
 _WORTH_A_TEST = 1e-3  # The chance of one cut's score, with all else held still.
@@ -78,19 +79,31 @@ def gain_by_calibration(solution: Solution, robots: set[int]) -> float:
     problem, group = solution.problem, solution.problem.group
     paths = problem.end_claim[problem.pose_ends]
     slopes: dict[int, dict[int, Floats]] = {robot: {} for robot in sorted(robots)}
+    eras = eras_of(problem)
     for at in paths[solution.inside[paths]].tolist():
         claim = problem.claims[at]
         if (x := claim.factor) and x.anchor[0] in robots and (claim.odometry or claim.kind is Kind.PIECE):
-            slopes[x.anchor[0]][at] = (
-                x.root @ _offsets_of(group, x) * _UNLIKELY * likely_errors(group)[_ERRORS]
-            )
-    if not (blocks := [np.vstack([*own.values()]) for own in slopes.values() if own]):
+            slopes[x.anchor[0]][at] = x.root @ _offsets_of(group, x)
+    blocks = [
+        np.vstack([*own.values()]) * _room_for_errors(group, eras.get(robot, []))
+        for robot, own in slopes.items()
+        if own
+    ]
+    if not blocks:
         return 0.0
     rows = block_diag(*blocks)
     jacobian, residual = solution.whitened(ints(at for own in slopes.values() for at in own))
     loads, forces = np.ascontiguousarray(jacobian.T @ rows), residual @ rows
     held = np.eye(len(forces)) + rows.T @ rows - loads.T @ solution.sigma.times(loads)
     return float(forces @ regular.solve(held, forces))
+
+
+def _room_for_errors(group: Group, eras: list[Calibration]) -> Floats:
+    """Their sigmas. A piece keeps little of what its tracks say of the wheels, so its owner's word counts."""
+    room = _UNLIKELY * likely_errors(group)
+    if eras and all(era.errors.any() for era in eras):
+        room[WHEELS] = max(abs(era.errors[WHEELS]) for era in eras)
+    return room[_ERRORS]
 
 
 def _offsets_of(group: Group, path: Factor) -> Floats:

@@ -7,6 +7,7 @@ shows at a change of speed, or in closures. Both are published, so that they cou
 
 from collections import Counter
 from collections.abc import Mapping
+from functools import partial
 from math import dist, hypot
 
 import numpy as np
@@ -14,7 +15,7 @@ import numpy as np
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.evidence.evidence import Choice
 from driftmap.engines.clustered.path.calibration_pool import Pool
-from driftmap.engines.clustered.path.lags import lags_of
+from driftmap.engines.clustered.path.lags import lags_of, paces_of
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.calibration import LAG, WHEELS, Camera, Stretch
 from driftmap.gaussian.gate import gate
@@ -40,6 +41,8 @@ def camera_of(pool: Pool, belief: Belief, said: Camera, store: Store, forces: Fo
         lag = _revised(lag, round(shown, 4))
     elif lag and pool.bounds(0 * known.errors)[LAG] < abs(lag) / 2:
         lag = 0.0
+    elif pool.alone(LAG)[1] < _SURE_SIGMAS**2:
+        lag = _lag_by_lone_sightings(belief, store, lag)
     held_back = _held_back(store, lag)
     if held_back and said.held_back and dist(held_back, said.held_back) < _NEWS * hypot(*held_back):
         held_back = said.held_back
@@ -79,6 +82,14 @@ def stretches_in(choice: Choice, cameras: Mapping[int, Camera]) -> list[Stretch]
 
 def _revised(said: float, found: float) -> float:
     return found if abs(found - said) > _NEWS * abs(found) else said
+
+
+def _lag_by_lone_sightings(belief: Belief, store: Store, said: float) -> float:
+    """As it has `said`, unless they are sure of a lag, or rule that one out."""
+    lag, information = belief.lag_by_lone_sightings(partial(paces_of, store))
+    if lag * information**0.5 > _SURE_SIGMAS:
+        return _revised(said, round(lag, 4))
+    return 0.0 if (said / 2 - lag) * information**0.5 > _SURE_SIGMAS else said
 
 
 def _lag_by_closures(pool: Pool, belief: Belief, store: Store, forces: Forces) -> float:

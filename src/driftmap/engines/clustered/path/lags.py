@@ -9,14 +9,24 @@ from driftmap.model.arrays import Floats, Ints
 
 def lags_of(store: Store, lag: float, ids: Ints) -> Floats:
     """In each pose's tangent."""
-    moves = np.zeros((len(ids), store.group.dof))
-    if not lag:
-        return moves
-    numbers = store.numbers_of(ids)
+    return lag * _steps_around(store, ids)[0] if lag else np.zeros((len(ids), store.group.dof))
+
+
+def paces_of(store: Store, ids: Ints) -> Floats:
+    """The mean of the steps into and out of each pose. The noise of either alone would look like a lag."""
+    logged = np.flatnonzero([store.number_of(pose) is not None for pose in ids.tolist()])
+    paces = np.zeros((len(ids), store.group.dof))
+    paces[logged] = _steps_around(store, ids[logged]).mean(axis=0)
+    return paces
+
+
+def _steps_around(store: Store, ids: Ints) -> Floats:
+    """Those into the poses, and those out of them. At a run's end, one stands for both."""
+    moves, numbers = np.zeros((2, len(ids), store.group.dof)), store.numbers_of(ids)
     for own in batches(ints(map(store.block_of, numbers.tolist()))):
         start, stop = store.run_of(numbers[own[0]])
-        first, last = max(numbers[own].min() - 1, start), int(numbers[own].max())
+        first, last = max(numbers[own].min() - 1, start), min(int(numbers[own].max()) + 1, stop)
         if start < stop:
-            steps = store.chain(first, max(last, start + 1)).steps.values
-            moves[own] = lag * store.group.log(steps[(numbers[own] - first - 1).clip(0)])
+            steps = store.group.log(store.chain(first, last).steps.values)
+            moves[:, own] = steps.take(numbers[own] - first - [[1], [0]], axis=0, mode="clip")
     return moves
