@@ -1,77 +1,76 @@
-"""Acknowledgements on a machine whose engines want more CPU than there is.
+"""A fleet that has too few cores for three minutes: does it go on answering, and how soon does it recover?
 
-    taskset -c 0,1 python benchmarks/overload.py python|kernel|call [ENGINE_NICENESS]
+    taskset -c 0-7 python benchmarks/overload.py [--robots 110] [--cores 1] [--seed 84517]
 
-Twelve robots share each core. Every post makes an engine work for 110 ms: in Python, in kernels that release
-the interpreter, or in 30 ms calls that hold it.
+With as many `--cores` as there are, it shows the usual costs of the same shift. 110 robots need three cores.
 """
 
-import hashlib
+import argparse
 import os
-import sys
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from contextlib import suppress
 
 import numpy as np
-from fleet_overhead import Chatter, processes_of
-from robot_shell import batch
+from fleet_overhead import cpu_s, processes_of
 
 from driftmap import Fleet
-from driftmap.fleet.local import crew
-from driftmap.system.cores import core_count
+from driftmap.client import RobotClient, RobotError
 
-ROBOTS_PER_CORE, WORK_S, SECONDS = 12, 0.11, 25
-_BLOCK = bytes(8_000_000)
-KINDS = {
-    "python": lambda: sum(range(500)),
-    "kernel": lambda: hashlib.sha256(_BLOCK),
-    "call": lambda: sum(range(2_000_000)),
-}
-# The fleet's supervisor imports this module to find the engine.
-crew.ENGINE_NICENESS = int(os.environ.get("OVERLOAD_NICENESS", crew.ENGINE_NICENESS))
+ROW_S, FROM_S, UNTIL_S, END_S = 30, 60, 240, 390
 
 
-class Glutton(Chatter):
-    def measure(self, batch, taken_s):
-        work, end_s = KINDS[os.environ["OVERLOAD_KIND"]], time.thread_time() + WORK_S
-        while time.thread_time() < end_s:
-            work()
+def confine(processes, cores):
+    for thread in (thread for process in processes for thread in process.threads()):
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(thread.id, cores)
 
 
-def waits_s(client, start_s):
-    """Posts once a second, and returns how long each acknowledgement took."""
-    found = []
-    for second in range(SECONDS):
-        measurements = [each for tenth in range(10) for each in batch(10 * second + tenth)]
-        time.sleep(max(start_s + second - time.monotonic(), 0))
-        asked_s = time.monotonic()
-        client.post(measurements)
-        found.append(time.monotonic() - asked_s)
-    return found[5:]
+def status_of(url):
+    try:
+        with RobotClient(url, patience_s=0, timeout_s=ROW_S) as client:
+            return client.status()
+    except RobotError:
+        return None
 
 
-def front_cpu_s(robots):
-    """Of the main threads alone."""
-    return sum(int(Path(f"/proc/{p.pid}/schedstat").read_text().split()[0]) for p in robots) / 1e9
+def map_wait_s(url):
+    asked_s = time.monotonic()
+    with RobotClient(url, patience_s=0, timeout_s=END_S) as client:
+        client.map()
+    return round(time.monotonic() - asked_s, 1)
 
 
-def main(kind: str, niceness: str = str(crew.ENGINE_NICENESS)) -> None:
-    os.environ |= {"OVERLOAD_KIND": kind, "OVERLOAD_NICENESS": niceness}
-    robots = ROBOTS_PER_CORE * core_count()
-    with Fleet(robots=robots, engine="overload:Glutton") as fleet, ThreadPoolExecutor(robots) as pool:
-        starts_s = time.monotonic() + np.arange(robots) / robots
-        fronts = processes_of(fleet)["robots"]
-        before_s = front_cpu_s(fronts)
-        waits = list(pool.map(waits_s, map(fleet.robot, fleet.robots), starts_s))
-        front_ms = 1e3 * (front_cpu_s(fronts) - before_s) / robots / SECONDS
-        backlog_s = max(fleet.robot(robot).status().backlog_s for robot in fleet.robots)
-    p50, p99, most = 1e3 * np.percentile(waits, [50, 99, 100])
-    print(
-        f"{kind}, niceness {niceness}: posts took {p50:.0f} ms (median), {p99:.0f} (p99),"
-        f" {most:.0f} (most); main thread {front_ms:.1f} ms/s; engines up to {backlog_s:.0f} s behind"
-    )
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    for name, default in ("robots", 110), ("cores", 1), ("seed", 84517):
+        parser.add_argument(f"--{name}", type=int, default=default)
+    options, cores = parser.parse_args(), sorted(os.sched_getaffinity(0))
+    overrides = {"duration_s": END_S + ROW_S}
+    with (
+        Fleet("underfold", robots=options.robots, seed=options.seed, overrides=overrides) as fleet,
+        ThreadPoolExecutor(options.robots + END_S // ROW_S) as pool,
+    ):
+        processes, urls = processes_of(fleet), list(fleet.urls.values())
+        began_s, maps = time.monotonic(), []
+        before = Counter(s=began_s, cpu=cpu_s(processes["robots"]))
+        print("until, s | CPU, ms a robot-s | silent | behind, s: p50, most | sums | raw records | terms")
+        for row, end_s in enumerate(range(ROW_S, END_S + 1, ROW_S)):
+            time.sleep(max(began_s + end_s - time.monotonic(), 0))
+            now = Counter(s=time.monotonic(), cpu=cpu_s(processes["robots"]))
+            spent, before = now - before, now
+            said = [*filter(None, pool.map(status_of, urls))]
+            behind = np.percentile([x.backlog_s for x in said], [50, 100])
+            names = "sums", "raw_records", "terms_on_their_way"
+            counts = (np.mean([x.engine.get(name, 0) for x in said]) for name in names)
+            figures = end_s, 1e3 * spent["cpu"] / spent["s"] / len(urls), len(urls) - len(said)
+            print(" | ".join(f"{x:.0f}" for x in (*figures, *behind, *counts)), flush=True)
+            for some in processes.values():
+                confine(some, cores[: options.cores] if FROM_S <= end_s < UNTIL_S else cores)
+            maps.append(pool.submit(map_wait_s, urls[row % len(urls)]))
+        print("a map that was asked for after each row took, in s:", *(x.result() for x in maps))
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()
