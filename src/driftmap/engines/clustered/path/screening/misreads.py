@@ -52,10 +52,9 @@ def marks_in(claims: Iterable[Claim]) -> Iterator[int]:
     for factor in (claim.factor for claim in claims if claim.factor and claim.factor.landmarks):
         if factor.anchor == MINE:
             yield _pair(factor.landmarks[0], factor.landmarks[0])
-        are_near = np.triu(cdist(factor.landmark_values, factor.landmark_values) < OTHER_SPOT_M, 1)
-        yield from (
-            _pair(factor.landmarks[a], factor.landmarks[b]) for a, b in np.argwhere(are_near).tolist()
-        )
+        rows, columns = (cdist(factor.landmark_values, factor.landmark_values) < OTHER_SPOT_M).nonzero()
+        near = zip(rows.tolist(), columns.tolist(), strict=True)
+        yield from (_pair(factor.landmarks[a], factor.landmarks[b]) for a, b in near if a < b)
 
 
 def _pair(one: int, other: int) -> int:
