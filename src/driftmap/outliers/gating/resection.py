@@ -90,7 +90,7 @@ def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:
     bends = (errors - motions @ np.linalg.lstsq(motions, errors)[0]).reshape(*seen.points.shape, -1)
     seen = seen._replace(slack_m=np.sqrt(ASSUMED_SIGMA_M**2 + scale * (bends**2).sum(axis=1).mean(axis=1)))
     motion, agreeing, is_sure = _motion(
-        group, seen, group.point_residual, np.median(seen.stated, axis=0), 0.0
+        group, seen, group.point_residual, np.median(seen.stated, axis=0), 0.0, are_surveys=True
     )
     if not (is_sure and 2 * len(agreeing) > len(own)):
         return None
@@ -138,7 +138,7 @@ def _seen(state: State, own: Ints, scale: float) -> _Seen:
 
 
 def _motion(
-    group: Group, seen: _Seen, residual: Residual, middle: Floats, within_m: float
+    group: Group, seen: _Seen, residual: Residual, middle: Floats, within_m: float, are_surveys: bool = False
 ) -> tuple[Floats, Ints, bool]:
     """What best takes the points to where the poses see them, who agrees, and whether nothing else does."""
     effort.spend(_SEARCH_EFFORT)
@@ -158,6 +158,10 @@ def _motion(
         placed, best = group.from_local(motions[:, None], points), int(costs.argmin())
         is_close = costs < costs[best] + gate(group.dof, RIVAL_ALARM)
         is_rival = is_close & (np.linalg.norm(placed - placed[best], axis=2).max(axis=1) > APART_M)
+        if are_surveys:  # A placing nearby that only blames another survey is for `rivals` to try and cover.
+            turns = group.difference(motions[best], motions)[:, dim:]
+            is_far = np.linalg.norm(turns, axis=1) > _LONGEST_TURN_RAD
+            is_rival &= is_far | (misfits[:, misfits[best] < gate(dim)] < gate(dim)).all(axis=1)
         if np.allclose(costs[is_rival], before[is_rival], rtol=_AT_REST):
             break
     agreeing = np.flatnonzero(misfits[best] < gate(dim))

@@ -71,6 +71,8 @@ def half_surveyed(seed, false_count):
         (50, 1),
         (38, 1),
         (51, 1),
+        (77, 1),
+        (19, 2),
     ],
 )
 def test_true_ones_are_kept_where_only_lone_sightings_hold_some_of_their_tags(seed, false_count):
