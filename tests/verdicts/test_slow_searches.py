@@ -83,3 +83,13 @@ def test_a_biased_gyro_in_space_keeps_solves_short(monkeypatch, trigger):
             robot, legs, camera, Wheels(0.0006, 0.0001, bias_deg_s=bias_deg_s), hz=5, start_m=120 * robot
         )
     require_little_work(mine, monkeypatch, Lineariser, "at", usual=260)
+
+
+@LONG
+def test_a_search_goes_on_until_it_has_found_every_moved_tag():
+    mine, moved = Mine(1, 200, bend=0.01).hang_tags(3), range(4, 64, 5)
+    mine.drive(0, [go(200, 4)], hz=10)
+    for tag in moved:
+        mine.move_tag(tag, mine.rng.permutation([0.15, 0]), 60)
+    mine.drive(1, [go(200, 4)], hz=10, start_s=70)
+    assert sorted(played(mine, 1).status.disputed) == [*moved]

@@ -17,6 +17,7 @@ ALLOWANCE = 30_000  # Some ten seconds, if the map is small. See journal/giving-
 class Effort:
     spent: int = 0
     untried: set[str] = field(default_factory=set)  # What the searches that were cut short had yet to try.
+    is_thorough: bool = False
 
 
 _current: ContextVar[Effort] = ContextVar("effort")
@@ -30,6 +31,21 @@ def counted() -> Iterator[Effort]:
         yield effort
     finally:
         _current.reset(token)
+
+
+@contextmanager
+def thoroughly() -> Iterator[None]:
+    """For a second search, if the outcome of the first was only a draft."""
+    effort = _current.get(Effort())
+    effort.is_thorough = True
+    try:
+        yield
+    finally:
+        effort.is_thorough = False
+
+
+def is_thorough() -> bool:
+    return _current.get(Effort()).is_thorough
 
 
 def spend(steps: int) -> None:

@@ -51,17 +51,16 @@ def test_a_search_that_is_cut_short_is_not_settled(monkeypatch):
     assert status.state == "stalled" and "gave up, with rivals left to try" in status.reason
 
 
-@open_bug(
-    "it is settled with more to try", "fleets with a wrong tag size reach these bounds, and must settle"
-)
-@pytest.mark.parametrize(
-    ("seed", "bound"),
-    [(5, (selection, "MAX_PASSES", 1)), (6, (rivals, "MOST_LOST", 0))],
-    ids=["passes", "rivals"],
-)
-def test_nor_is_a_search_that_reaches_a_bound_of_its_own(monkeypatch, seed, bound):
-    monkeypatch.setattr(*bound)
-    assert not play(seed).settled, "it is settled with more to try"
+def test_a_search_that_reaches_its_bound_on_passes_is_finished(monkeypatch):
+    finished = play(5).snapshot(0)
+    monkeypatch.setattr(selection, "MAX_PASSES", 1)
+    play(5).assert_same(finished)
+
+
+@open_bug("it is settled with more to try", "a large real log has more rivals than any allowance could try")
+def test_nor_is_a_search_that_reaches_its_bound_on_rivals(monkeypatch):
+    monkeypatch.setattr(rivals, "MOST_LOST", 0)
+    assert not play(6).settled, "it is settled with more to try"
 
 
 def test_nested_searches_share_one_allowance(monkeypatch):
