@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -15,7 +16,6 @@ from driftmap.model.measurements import PosePrior
 from tests.engines.clustered.fleet.test_mishaps import located
 from tests.fleet.days import begin, drive, record, stored, work
 from tests.fleet.support import KEY, corridor, driftmap, entries, eventually, finish, start
-from tests.open_bugs import open_bug
 
 FULL_ARCHIVE = """
 import runpy
@@ -102,12 +102,17 @@ def resumes(out, day):
     return False
 
 
-@open_bug("it is locked out", "bug-lost-copy-bars-a-resumption")
-@pytest.mark.parametrize("lost", ["0/log.sqlite", "shifts.msgpack"])
-def test_sound_disks_resume_without_the_copies_in_earlier(tmp_path, lost):
+@pytest.mark.parametrize("harm", [Path.unlink, lambda path: path.write_bytes(bytes(path.stat().st_size))])
+@pytest.mark.parametrize("lost", ["0/log.sqlite", "shifts.msgpack", "**/*.*"])
+def test_sound_disks_resume_without_the_copies_in_earlier(tmp_path, lost, harm):
     out, day = stopped_on_tuesday(tmp_path)
-    (out / "earlier" / lost).unlink()
+    for path in (out / "earlier").glob(lost):
+        harm(path)
     assert resumes(out, day), "it is locked out"
+    work(out, day, out)
+    work(out, record(tmp_path / "wednesday", {0: drive(3)}), out)
+    values = [each["value"] for seed in (1, 2, 3) for each in drive(seed)]
+    assert [each.value for each in stored(out, 0) if hasattr(each, "value")] == values
 
 
 def test_a_further_shift_resumes_in_a_folder_that_has_moved(tmp_path):

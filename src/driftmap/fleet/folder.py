@@ -20,6 +20,7 @@ from driftmap.model.source import Role
 from driftmap.system.clock import Pace
 from driftmap.system.databases import beside
 from driftmap.system.files import locked, named, own_part, remove, strays_in, sync_path
+from driftmap.system.tokens import authorization
 
 RobotState = Literal["starting", "running", "paused", "down"]
 
@@ -30,7 +31,7 @@ RECEIPT_BYTES = 20
 # What belongs to one shift. The manifest goes last: it marks the rest as ours.
 RESULTS = (
     *("report.json", "report.html", "map.g2o", "truth.json", "answers", "poses", "samples"),
-    *("records.msgpack", "used-seqs.json", "input", "earlier", "run.json"),
+    *("records.msgpack", "used-seqs.json", "input", "earlier", "earlier.msgpack", "run.json"),
 )
 # What a run writes, and so all that `--overwrite` deletes.
 ENTRIES = ("fleet.json", "robots", "logs", "receipts", "earlier.partial", "shifts", *RESULTS)
@@ -96,6 +97,7 @@ class RunFolder:
         self.input = self.path / "input"
         self.samples = self.path / "samples"
         self.earlier = self.path / "earlier"  # In a further shift, the logs as they were at its start.
+        self.summaries = self.earlier / "shifts.msgpack", self.path / "earlier.msgpack"  # One is a spare.
         self.records = self.path / "records.msgpack"  # Only on the machine that writes the report.
         self.ledger = self.path / "used-seqs.json"
         self.shifts = self.path / "shifts"
@@ -219,6 +221,17 @@ def fleet_id_at(control_url: str) -> str:
             return call.getresponse().getheader(FLEET_HEADER, "")
     except (OSError, http.client.HTTPException):
         return ""
+
+
+def stopped_at(control_url: str, fleet_key: str) -> set[int]:
+    """The robots that the machine there says are not running."""
+    try:
+        with closing(http.client.HTTPConnection(urlsplit(control_url).netloc, timeout=_ANSWER_S)) as call:
+            call.request("GET", "/v1/fleet", headers=authorization(fleet_key))
+            fleet = msgspec.json.decode(call.getresponse().read(), type=FleetFile)
+    except (OSError, http.client.HTTPException, msgspec.DecodeError):
+        return set()
+    return {each.id for each in fleet.robots if each.state != "running"}
 
 
 def is_same_start(one: str, other: str) -> bool:

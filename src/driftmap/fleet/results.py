@@ -17,7 +17,7 @@ import numpy as np
 from driftmap.client import RobotClient, RobotError
 from driftmap.engines.registry import DEFAULT_ENGINE
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.folder import FleetFile, RunFolder, fleet_id_at
+from driftmap.fleet.folder import FleetFile, RunFolder, fleet_id_at, stopped_at
 from driftmap.fleet.folders.manifest import Manifest, RemadeError, kept_source
 from driftmap.fleet.folders.shifts import FurtherShift, is_on_clock
 from driftmap.fleet.offline import copy_of, started
@@ -304,7 +304,7 @@ class _FleetReader(_Reader):
         try:
             fleet = folder.running_fleet()
             self._urls = {each.id: each.url for each in fleet.robots if each.state == "running"}
-            self._urls |= _running_elsewhere(fleet)
+            self._urls |= _running_elsewhere(fleet, fleet_key)
         except (FleetError, InputError):
             self._urls = {}
 
@@ -360,9 +360,13 @@ class _LoneReader(_Reader):
         return Path(self._place)
 
 
-def _running_elsewhere(fleet: FleetFile) -> dict[int, str]:
+def _running_elsewhere(fleet: FleetFile, fleet_key: str) -> dict[int, str]:
     """Where one of its machines has stopped, another fleet may have the ports."""
     with ThreadPoolExecutor(32) as pool:
         found = zip(fleet.machines.items(), pool.map(fleet_id_at, fleet.machines), strict=True)
-        hosts = {urlsplit(url).hostname for (url, name), fleet_id in found if fleet_id.startswith(name)}
-    return {robot: url for robot, url in fleet.elsewhere.items() if urlsplit(url).hostname in hosts}
+        ours = [url for (url, name), fleet_id in found if fleet_id.startswith(name)]
+        stopped = set[int]().union(*pool.map(partial(stopped_at, fleet_key=fleet_key), ours))
+    hosts = {urlsplit(url).hostname for url in ours}
+    return {
+        r: url for r, url in fleet.elsewhere.items() if urlsplit(url).hostname in hosts and r not in stopped
+    }

@@ -14,7 +14,7 @@ from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 from driftmap.world.grid import Grid, crs_named
 
-_SAME_END_M = 0.15  # Degrees with six decimals round by less.
+SAME_END_M = 0.15  # Degrees with six decimals round by less.
 _LONGEST_SHIFT_M = 10.0  # The ways between two datums differ by less.
 
 
@@ -50,7 +50,7 @@ class Sheet(NamedTuple):
             return False
         marks = np.array(self.marks)
         moves = self.grid.taken(grid.from_metres(marks), grid) + (grid.origin or 0.0) - marks
-        return bool(np.linalg.norm(moves, axis=1).max() <= _SAME_END_M)
+        return bool(np.linalg.norm(moves, axis=1).max() <= SAME_END_M)
 
 
 def _shift_onto(marks: Floats, plan: Floats) -> Floats:
@@ -63,7 +63,7 @@ def _shift_onto(marks: Floats, plan: Floats) -> Floats:
     near = vertices.query_ball_point(marks, _LONGEST_SHIFT_M)
     shifts = np.vstack([np.zeros(2), *(mark - plan[rows] for mark, rows in zip(marks, near, strict=True))])
     shifts = shifts[np.argsort(np.linalg.norm(shifts, axis=1))]
-    fits = vertices.query(marks - shifts[:, None])[0] <= _SAME_END_M
+    fits = vertices.query(marks - shifts[:, None])[0] <= SAME_END_M
     wanted = fits[0] | fits[fits.sum(axis=1) > 1].any(axis=0)
     if wanted.any() and (is_whole := fits[:, wanted].all(axis=1)).any():
         return shifts[is_whole.argmax()]

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.folders.converted import Converted
+from driftmap.fleet.folders.converted import Converted, on_the_grid
 from driftmap.fleet.plan import Waiting
 from driftmap.formats.data_set import DataSet
 from driftmap.formats.export import Day, Renaming
@@ -29,6 +29,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, Start, Survey
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written, stations_of
 from driftmap.robot.admission import MAX_ID
+from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.sqlite_disk import read_as_written, read_log
 from driftmap.world import Shift
 from driftmap.world.datum_shifts import Sheet
@@ -115,6 +116,8 @@ class FurtherShift:
         keys = {**earlier.about.landmark_keys, **earlier.renaming.keys}
         if isinstance(source, Recording) and source.landmark_keys and keys:
             source = Converted(source, keys)
+        if isinstance(source, Recording):
+            source = on_the_grid(source, earlier.about, earlier.true_tags())
         if isinstance(source, DataSet):
             source = source.uncut() if earlier.renaming.robots and earlier.edition else source
             source = source.unanchored() if earlier.has_frame else source
@@ -183,9 +186,7 @@ class FurtherShift:
         read_today: Callable[[int, int], Iterator[Measurement]],
     ) -> Iterator[Measurement]:
         past = self._past(robot)
-        if first_seq < past.measurements:
-            log = read_kept(self._folder.earlier_disk(robot), first_seq)
-            yield from itertools.islice(log, past.measurements - first_seq)
+        yield from self._earlier_log(robot, range(first_seq, past.measurements), read_kept)
         if (start := self._start_of(robot)) and first_seq <= start.seq:
             yield start
         if robot not in self.robots:
@@ -194,6 +195,21 @@ class FurtherShift:
         day = read_today(robot, max(first_seq - offset, 0))
         for measurement in map(unheld, day) if robot == self._unheld else day:
             yield self._renumbered(measurement, offset, self.first_pose(robot))
+
+    def _earlier_log(
+        self, robot: int, seqs: range, read: Callable[[Path, int], Iterator[Measurement]]
+    ) -> Iterator[Measurement]:
+        """From the copy in `earlier/` and, where that is lost, from the robot's own log."""
+        damage = None
+        for disk in self._folder.earlier_disk(robot), self._folder.disk(robot):
+            try:
+                for item in itertools.islice(read(disk, seqs.start), len(seqs)) if seqs else ():
+                    seqs = seqs[1:]
+                    yield item
+            except DamagedLogError as error:
+                damage = damage or error
+        if seqs and damage:
+            raise damage
 
     def links(self) -> Iterator[LinkEvent] | None:
         return self.today.links()

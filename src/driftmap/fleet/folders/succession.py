@@ -36,17 +36,19 @@ from driftmap.world import Shift
 
 SAME_PLACE_M = 0.01
 _LEAST_REPEAT = 8  # Measurements. A shorter log may be the beginning of another by chance.
-_SUMMARY = "shifts.msgpack"
 
 _Reader = Callable[[Source, int, int], Iterator[Measurement]]
 
 
 def kept_earlier(folder: RunFolder) -> Earlier:
     """The shifts before the one in this folder."""
-    try:
-        return msgspec.msgpack.decode((folder.earlier / _SUMMARY).read_bytes(), type=Earlier)
-    except (OSError, msgspec.DecodeError) as error:
-        raise InputError(f"the record of the earlier shifts in {folder.earlier} is lost: {error}") from None
+    causes = []
+    for path in folder.summaries:
+        try:
+            return msgspec.msgpack.decode(path.read_bytes(), type=Earlier)
+        except (OSError, msgspec.DecodeError) as error:
+            causes.append(str(error))
+    raise InputError(f"the record of the earlier shifts in {folder.earlier} is lost: {causes[0]}")
 
 
 class _Log(NamedTuple):
@@ -327,7 +329,8 @@ class Succession:
                     ):
                         texts = [msgspec.Raw(msgspec.json.encode(encodable(item))) for item in some]
                         Log(disk).store(some[0].seq, texts, self.earlier.stored_s)
-        (to.earlier / _SUMMARY).write_bytes(msgspec.msgpack.encode(self.earlier))
+        for path in to.summaries:
+            path.write_bytes(msgspec.msgpack.encode(self.earlier))
 
 
 def _admissible(shift: FurtherShift, robot: int) -> Iterator[Measurement]:
