@@ -18,6 +18,5 @@ def test_a_robot_that_is_paused_on_another_machine_is_not_waited_for(machines, t
         fleet.fault("pause", 2)
         found = results_in(tmp_path / "0", None, KEY)
         fleet.fault("resume", 2)
-    print(found.notes)
     assert len(found.trajectories[1].times_s) == 6
     assert "robot 2: missing, as it has no answer and no disk here" in found.notes

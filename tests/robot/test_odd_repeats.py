@@ -12,7 +12,7 @@ import pytest
 
 from driftmap import Fleet
 from tests.fleet.support import entries
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 from tests.robot.test_front import started
 from tests.robot.toy import body, odometry, prior
 
@@ -36,7 +36,7 @@ def post_whole(url, log):
 
 @pytest.mark.long
 @pytest.mark.skipif(sys.platform != "linux", reason="it reads a process's peak memory from /proc")
-@open_bug_with_control("it takes", "comparing a repeat with the stored log takes memory too")
+@with_control
 def test_a_refused_repeat_takes_little_memory(trigger):
     """The control has a gap in place of the change, and repeats nothing."""
     noise, log = random.Random(0), [prior()]

@@ -4,38 +4,47 @@ import asyncio
 import socket
 import time
 from contextlib import ExitStack, suppress
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from driftmap.robot.api import connections
-from tests.robot.test_connections import ask, hold_the_engine, is_answered_whole
-from tests.robot.toy import drive
+from driftmap.robot.queries import JointQuery, PosesQuery
+from driftmap.robot.worker import BackThreads, Worker
+from tests.robot.test_connections import ask, is_answered_whole
+from tests.robot.test_front import started
+from tests.robot.toy import body, drive
+
+LARGE = {
+    "joints": [JointQuery((), tuple(range(first, first + 20))) for first in range(10)],
+    "thinned paths": [PosesQuery(first, step=200) for first in range(10)],
+}
 
 
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/bug-{name}.md")
+@pytest.mark.parametrize("kind", LARGE)
+def test_a_small_query_overtakes_large_ones_that_give_few_poses(kind):
+    """On a clock by which each answer takes a second."""
+    robot, small, answered = started(), PosesQuery(990, 999), []
+    robot.post(body(*drive(1000)), 0.0)
+    clock, answer = SimpleNamespace(steady_s=0.0, call_at=lambda *_: None), robot.back.answer
 
+    def timed(query, inbox):
+        clock.steady_s += 1
+        answered.append(query)
+        return answer(small, inbox)
 
-def has_an_answer(connected):
-    with suppress(BlockingIOError):
-        return bool(connected.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT))
-    return False
+    async def ask_at_once():
+        worker = Worker(robot.front, robot.back, BackThreads.start(0), clock)
+        asked = asyncio.gather(*map(worker.ask, [*LARGE[kind], small]))
+        running = asyncio.create_task(worker.run(lambda: None))
+        await asyncio.wait([asked, running], return_when=asyncio.FIRST_COMPLETED)
+        worker.disk.close()
 
-
-@open_bug("joints-are-not-overtaken")
-def test_a_small_query_overtakes_large_joints(robot):
-    hold_the_engine(robot)
-    with ExitStack() as stack:
-        lists = (",".join(map(str, range(first, first + 200))) for first in range(40))
-        large = [stack.enter_context(ask(robot, f"/v1/joint?poses={poses}")) for poses in lists]
-        time.sleep(0.5)
-        small = stack.enter_context(ask(robot, "/v1/poses?from=now"))
-        time.sleep(0.5)
-        robot.hold.unlink()
-        small.recv(1)
-        assert sum(map(has_an_answer, large)) < 30
+    robot.back.answer = timed
+    asyncio.run(ask_at_once())
+    assert answered.index(small) == 1 and len(answered) == 11
 
 
 def test_readers_that_have_stopped_give_way_to_a_new_one(robot):

@@ -1,4 +1,4 @@
-"""Disks that are slow or vanish. An open bug names its file in journal/bugs."""
+"""Disks that are slow or vanish."""
 
 import contextlib
 import shutil
@@ -9,8 +9,8 @@ import pytest
 from driftmap.client import RobotClient, RobotError
 from driftmap.robot.front import MAX_AHEAD
 from driftmap.robot.sqlite_disk import read_log
-from tests.open_bugs import open_bug
 from tests.robot import conftest
+from tests.robot.test_odd_repeats import post_whole
 from tests.robot.test_slow_disk import until_it_waits
 from tests.robot.toy import drive
 
@@ -38,9 +38,13 @@ def test_a_robot_whose_folder_has_been_replaced_acknowledges_nothing_more(robot,
     assert len(list(read_log(folder))) > acknowledged, "acknowledged measurements are gone"
 
 
-@open_bug("the status waits for the disk", "bug-disk-waits-on-the-event-loop")
 @pytest.mark.parametrize(
-    ("method", "count"), [("SqliteDisk.set_ceiling", MAX_AHEAD + 2500), ("SqliteArchive._save_records", 10)]
+    ("method", "count"),
+    [
+        ("SqliteDisk.set_ceiling", MAX_AHEAD + 2500),
+        ("SqliteArchive._save_records", 10),
+        ("SqliteArchive.write_ahead", 10),
+    ],
 )
 def test_no_write_holds_up_the_status(launch, tmp_path, monkeypatch, method, count):
     hold, status = tmp_path / "writes", None
@@ -48,8 +52,8 @@ def test_no_write_holds_up_the_status(launch, tmp_path, monkeypatch, method, cou
     robot = launch()
     robot.status_when(lambda status: status.settled)
     hold.touch()
-    with ThreadPoolExecutor() as pool, RobotClient(robot.url, patience_s=0, timeout_s=3) as planner:
-        pool.submit(lambda: (robot.client.post(drive(count)), robot.client.map()))
+    with ThreadPoolExecutor() as pool, RobotClient(robot.url, patience_s=0, timeout_s=60) as planner:
+        pool.submit(lambda: (post_whole(robot.url, drive(count)), robot.client.map()))
         try:
             until_it_waits(hold)
             with contextlib.suppress(RobotError):

@@ -82,7 +82,7 @@ class _Process:
     def can_wait(self) -> bool:
         """Whether the robot is in a crowd, and expects no post that it would have to acknowledge."""
         calls = self._gate.calls
-        return self._settings.crowded and calls is not None and not calls.measuring
+        return self._settings.crowded and calls is not None and not calls.is_pressed
 
     def _stop(self, failure: BaseException | None = None) -> None:
         self._failure = self._failure or failure

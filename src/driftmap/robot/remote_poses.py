@@ -242,16 +242,16 @@ class RemotePoses:
                     self._send(asker, _Busy(ask.ticket))
                     return
                 del self._served[min(spare, key=lambda key: self._served[key].asked_s)]
-            answer = self._own_poses(query, count)
+            answer = self._own_poses(query)
             served = self._served[asker, ask.ticket] = _Served(asyncio.create_task(answer))
             served.answer.add_done_callback(lambda _: self._send_in_turn())
         served.asked_s = now_s
         served.wanted.update(dict.fromkeys(ask.parts))
         self._send_in_turn()
 
-    async def _own_poses(self, query: PosesQuery, count: int) -> Answer:
+    async def _own_poses(self, query: PosesQuery) -> Answer:
         await caught_up(self._front, self._clock)
-        return await self._worker.ask(query, count)
+        return await self._worker.ask(query)
 
     def _send_in_turn(self) -> None:
         now_s = self._clock.steady_s

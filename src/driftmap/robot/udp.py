@@ -25,6 +25,7 @@ from driftmap.radio import envelope
 from driftmap.robot.addresses import AddressBook
 from driftmap.robot.front import Front
 from driftmap.robot.settings import Address
+from driftmap.robot.syncing import Loans
 from driftmap.system.clock import Clock
 
 MAX_PACKETS_AT_ONCE = 64  # Then HTTP gets its turn.
@@ -45,10 +46,11 @@ class Radio:
         clock: Clock,
         after_poll: Callable[[], None],
         on_damage: Callable[[Exception], None],
+        loans: Loans,
     ) -> None:
         self._front, self._udp, self._peers, self._after_poll = front, udp, peers, after_poll
         self._clock, self._on_damage, self._closed = clock, on_damage, False
-        self._loop = asyncio.get_running_loop()
+        self._loop, self._loans = asyncio.get_running_loop(), loans
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
         self._book = AddressBook(front.robot, peers or {})
@@ -81,6 +83,8 @@ class Radio:
             self._on_damage(error)
 
     def _pump(self) -> None:
+        if self._loans.puts_off(self._resume):
+            return self._set_gathering(True)
         now_s = self._clock.steady_s
         self._front.read_clocks(now_s, self._clock.wall_s)
         drained = (self._gathering and now_s < self._front.wake_s) or self._drain(now_s)
@@ -93,6 +97,11 @@ class Radio:
                 self._timer.cancel()
             self._timer, self._timer_s = self._clock.call_at(wake_s, self._on_timer), wake_s
         self._after_poll()
+
+    def _resume(self) -> None:
+        if not self._closed:
+            self._set_gathering(False)
+            self.pump()
 
     def _drain(self, now_s: float) -> bool:
         """Returns whether the socket is empty."""

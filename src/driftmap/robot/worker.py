@@ -13,12 +13,14 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
+from driftmap.exchange import DamagedArchiveError
 from driftmap.robot.back import Back
 from driftmap.robot.errors import Refusal
 from driftmap.robot.front import Front
+from driftmap.robot.handover import Inbox
 from driftmap.robot.heap import trim_heap
-from driftmap.robot.queries import Answer, Query
-from driftmap.robot.syncing import RESTARTING, DiskThreads
+from driftmap.robot.queries import Answer, JointQuery, PosesQuery, Query
+from driftmap.robot.syncing import RESTARTING, DiskThreads, Loans
 from driftmap.system.clock import Clock
 
 MAX_WAITING_QUERIES = 1024  # Different ones; equal queries wait as one.
@@ -113,7 +115,7 @@ class Worker:
     def __init__(self, front: Front, back: Back, threads: BackThreads, clock: Clock) -> None:
         self._front, self._back, self._threads, self._clock = front, back, threads, clock
         self._loop = asyncio.get_running_loop()
-        self.disk = DiskThreads()
+        self.disk, self.loans = DiskThreads(), Loans()
         self._waiting: dict[Query, _Waiting] = {}
         self._handovers = 0
         self._handed_version = front.belief_version
@@ -126,10 +128,10 @@ class Worker:
         self.busy_s = {"step": 0.0, "query": 0.0}
         self.jobs = {"step": 0, "query": 0}
 
-    async def ask(self, query: Query, size: int = 0) -> Answer:
+    async def ask(self, query: Query) -> Answer:
         """The answer from a belief that holds everything acknowledged so far.
 
-        `size` ranks the queries by their cost. A query is dropped once all its callers are cancelled.
+        A query is dropped once all its callers are cancelled.
         """
         if self._failure is not None:
             raise Refusal(503, RESTARTING)
@@ -137,7 +139,7 @@ class Worker:
             return self._cache[query]
         if query not in self._waiting and len(self._waiting) >= MAX_WAITING_QUERIES:
             raise Refusal(429, f"{MAX_WAITING_QUERIES} different queries are waiting already")
-        waiting = self._waiting.setdefault(query, _Waiting(self._loop.create_future(), size))
+        waiting = self._waiting.setdefault(query, _Waiting(self._loop.create_future(), self._size_of(query)))
         waiting.handovers = self._handovers
         waiting.callers += 1
         self._wake()
@@ -151,6 +153,14 @@ class Worker:
             raise Refusal(reply.status, str(reply))
         return reply
 
+    def _size_of(self, query: Query) -> int:
+        """Ranks queries by their cost: the path that is worked through, or a covariance's pairs."""
+        if isinstance(query, JointQuery):
+            return math.comb(len(query.landmarks) + len(query.poses), 2)
+        return (
+            self._front.admitted.count_poses(query.first, query.last) if isinstance(query, PosesQuery) else 0
+        )
+
     async def next_step(self) -> None:
         """Returns once a step has ended."""
         if self._failure is None:
@@ -161,6 +171,13 @@ class Worker:
     async def next_event(self) -> None:
         """Returns once the front may have news."""
         await self._stirred.wait()
+
+    async def next_change(self) -> None:
+        """The same, but it refuses once this life has failed."""
+        if self._failure is None:
+            await self.next_event()
+        if self._failure is not None:
+            raise Refusal(503, RESTARTING)
 
     def nudge(self) -> None:
         """Call it when the front may have news."""
@@ -175,6 +192,7 @@ class Worker:
         while self._waiting:
             self._waiting.popitem()[1].reply.set_result(Refusal(503, RESTARTING))
         self._stepped.set()
+        self.nudge()
         self._wake()
 
     def _wake(self) -> None:
@@ -211,8 +229,12 @@ class Worker:
         took_s = self._account("step", now_s)
         is_written = not draft.writes or await self._on_disk(partial(self._back.write, draft))
         outcome = self._back.conclude(draft, is_written)
-        if self._failure is None and (sync := self._front.prepare(outcome)):
-            await self._on_disk(sync)
+        if self._failure is None and self._front.must_prepare(outcome):
+            async with self.loans.alone():
+                sync = await self.disk.run(partial(self._front.prepare, outcome))
+            if sync:
+                await self._on_disk(sync)
+        await self.loans.returned()
         if self._failure is None:
             self._front.apply(outcome, took_s)
         self._queries_until_s = now_s + 2 * took_s
@@ -233,12 +255,14 @@ class Worker:
         oldest = next(iter(self._waiting))
         in_turn = query is oldest or now_s >= self._smallest_until_s
         query = oldest if in_turn else query
-        waiting = self._waiting.pop(query)
-        inbox = None
+        waiting, inbox = self._waiting.pop(query), None
         # One hand-over serves every query that was asked before it, so a flood shares its solves.
         if waiting.handovers == self._handovers:
-            inbox = self._front.take_events()
-            self._note_handover()
+            try:
+                inbox, now_s = await self._events(), self._clock.steady_s
+            except DamagedArchiveError:
+                waiting.reply.set_result(Refusal(503, RESTARTING))
+                raise
         answer = self._cache.get(query)
         try:
             if answer is None:
@@ -251,6 +275,14 @@ class Worker:
         took_s = self._account("query", now_s)
         if in_turn:
             self._smallest_until_s = now_s + 2 * took_s
+
+    async def _events(self) -> Inbox:
+        async with self.loans.alone():
+            if self._front.exchange.has_changed:
+                await self.disk.run(self._front.exchange.save)
+            inbox = self._front.take_events()
+            self._note_handover()
+        return inbox
 
     def _note_handover(self) -> None:
         self._handovers += 1
