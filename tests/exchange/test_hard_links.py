@@ -78,3 +78,34 @@ def test_letters_that_are_sent_again_and_again_leave_records_most_of_the_link():
             network.send(Letter(0, 1, bytes([part]) * 1000))
         network.run(1)
     assert network.all_hold([big])
+
+
+@pytest.mark.parametrize("delay_s", [2.0, 6.0, 30.0])
+def test_a_slow_link_stays_in_the_routes_and_wastes_no_trip(delay_s):
+    """A beacon, a hello and its echo open the session. An offer, an ask and the record follow."""
+    network = Network(2)
+    network.publish(news := record(0, 0, 200))
+    network.link(0, 1, delay=delay_s)
+    network.run_until(lambda: all(len(x.reachable) == 2 for x in network.nodes.values()), 4 * delay_s)
+    while not network.all_hold([news]):
+        assert len(network.nodes[1].reachable) == 2
+        assert network.now_s < 6 * delay_s + 1.5
+        network.run(0.25)
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_long_handshake_on_a_quick_link_holds_nothing_up(seed, dies):
+    network = Network(2, seed=seed)
+    network.publish(news := record(1, 0, 200))
+    network.link(0, 1, delay=0.02, loss=0.3)
+    (deaf := network.nodes[1]).receive = lambda *_: None
+    network.run(100)
+    del deaf.receive
+    network.run_until(lambda: network.nodes[0].status(network.now_s)["neighbours"], 10, step_s=0.005)
+    if dies:
+        network.kill(1)
+        network.run(8)
+        assert network.nodes[0].reachable == {0}
+    else:
+        network.run_until(lambda: network.all_hold([news]), 8)

@@ -63,7 +63,7 @@ class Peer:
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
         self.toll = Toll()
-        self.asked_s = -math.inf
+        self.asked_s, self._heard_s = -math.inf, shared.now_s
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self.in_spine = True
         self._has_near_letter = self._has_sent_news = False
@@ -125,6 +125,7 @@ class Peer:
 
     def take_sign_of_life(self) -> None:
         """A beacon from a neighbour that had gone quiet: probe it now."""
+        self._heard_s = self._shared.now_s
         if self.stalled:
             self._beaconed, self.due_s = True, -math.inf
 
@@ -146,7 +147,12 @@ class Peer:
         following = self._loader.following.bit_count()
         matters = is_watchful or self.in_spine or following > _FEW_FOLLOWED
         channel.keepalive_s = (KEEPALIVE_S if matters else SPARE_KEEPALIVE_S) * (1 + self._shared.one_channel)
-        if channel.waiting_since_s == math.inf and now_s >= channel.answered_s + channel.keepalive_s:
+        silent_s = now_s - min(self._heard_s, channel.answered_s + channel.patience_s)
+        if channel.is_presumed_slow and silent_s > DOWN_AFTER_S:
+            channel.presume_fast()
+            self.due_s = -math.inf
+        is_idle = channel.waiting_since_s == math.inf and now_s >= channel.answered_s + channel.keepalive_s
+        if is_idle or (channel.is_presumed_slow and now_s >= channel.sent_s + REMINDER_S):
             self._greets, self.due_s = True, -math.inf
         elif channel.ack_due_s < now_s + self._shared.naps.tempo.chore_gap_s:
             channel.ack_due_s = self.due_s = now_s
@@ -167,7 +173,7 @@ class Peer:
 
     def take(self, body: bytes, now_s: float) -> None:
         """Act on a datagram that the channel has opened."""
-        self.due_s = -math.inf
+        self.due_s, self._heard_s = -math.inf, now_s
         if self.stalled and self.channel.answered_s == now_s:
             self.stalled, self.supply.open, self.supply.urged = False, True, True
             self.sum_supply.open, self.fetch.wanted_s, self.sum_fetch.wanted_s = True, now_s, now_s

@@ -93,6 +93,7 @@ class Channel(Generic[Cargo]):
         self.patience_s = 2 * self._slack_s
         self._spread_s, self._least_trip_s = 0.03, math.inf
         self._first_trip_s = _FIRST_TRIP_S  # The longest that is believed before any is known.
+        self.is_presumed_slow = False  # By its handshake, until the first answer.
         self._number = self._their_highest = 0
         self._missed: set[int] = set()  # Datagrams that have lately shown as gaps,
         self._overtaken = 0.0  # and the share of such that came after all.
@@ -107,7 +108,13 @@ class Channel(Generic[Cargo]):
 
     def note_handshake(self, took_s: float) -> None:
         """A first answer that is as late as the handshake's shows a slow link, and not a paused robot."""
-        self._first_trip_s = max(_FIRST_TRIP_S, took_s)
+        if took_s > _FIRST_TRIP_S:
+            self._first_trip_s, self.is_presumed_slow = took_s, True
+            self.patience_s += took_s
+
+    def presume_fast(self) -> None:
+        """A handshake may also have been slow because the link came and went, or the neighbour was paused."""
+        self.is_presumed_slow, self.patience_s = False, 2 * self._slack_s
 
     def seal(
         self, body: bytes, cargo: Cargo | None, urgency: int, now_s: float, is_last: bool = True
@@ -217,6 +224,8 @@ class Channel(Generic[Cargo]):
         self.acknowledged = min(highest, flying[0][0] - 1) if flying else highest
         if not is_new:
             return
+        if self.is_presumed_slow:
+            self.presume_fast()
         for _ in range(highest - self._their_highest):
             left_s, most_s = self._left_s.popleft()
         self._their_highest, self.answered_s = highest, now_s

@@ -8,7 +8,6 @@ from tests.engines.clustered.fleet.test_mishaps import located
 from tests.open_bugs import open_bug
 
 ONE_WAY = open_bug("nothing is carried", "a session needs a handshake")
-LATE = open_bug("a robot has not settled", "digests of absent robots still differ at 480 s")
 
 
 @pytest.mark.parametrize("flaw", [pytest.param("one way", marks=ONE_WAY), "delay"])
@@ -21,7 +20,7 @@ def test_a_poor_link_carries_evidence(flaw):
     assert 0 in table.included(1), "nothing is carried"
 
 
-@pytest.mark.parametrize("delay_s", [11.0, pytest.param(30.0, marks=LATE)])
+@pytest.mark.parametrize("delay_s", [11.0, 30.0])
 def test_robots_settle_over_slow_links_and_do_not_fill_them_with_repeats(delay_s):
     links = [LinkEvent(0.0, a, a + 1, up=True, delay=delay_s, loss=0.05) for a in (0, 1)]
     table = Table(demo(3, duration_s=20), links)
