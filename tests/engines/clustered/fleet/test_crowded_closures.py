@@ -3,9 +3,10 @@
 import numpy as np
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.evidence import relics
 from driftmap.model.measurements import Closure, Odometry, PosePrior
 from tests.engines.clustered.drives import drive
-from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.table import Table, demo, renumbered
 
 STEP_M, AHEAD_M, SIGMA = 0.05, 1.0, [0.05, 0.05, 0.01]
 
@@ -58,3 +59,16 @@ def test_a_hopeless_crowd_is_promoted_without_letters():
     before = table.snapshot(1)
     table.reboot(1, notes={})
     table.rest().assert_same(before)
+
+
+def test_a_crowds_records_are_not_all_read_again_whenever_one_is_replaced(monkeypatch):
+    read, fullest = [], relics.fullest
+
+    def counting(holdings, live, *rest, **options):
+        read.append(len(live := [*live]))
+        return fullest(holdings, live, *rest, **options)
+
+    monkeypatch.setattr(relics, "fullest", counting)
+    table = Table(demo(3, duration_s=35, **{"mine.length_m": 40, "rates.closures_per_min": 900})).rest()
+    table.assert_exact()
+    assert sum(read) < 6 * table.total("raw_records")
