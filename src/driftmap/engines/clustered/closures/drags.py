@@ -24,13 +24,14 @@ from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.contract import Believed
 from driftmap.gaussian import regular
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.model.beliefs import MINE_FRAME, Joint, UnanswerableError
+from driftmap.model.beliefs import MINE_FRAME, UnanswerableError
 
 # In the tolerances of a restatement: a quarter of what is promised, since every robot must then solve again.
 _FELT = 5.0
 _LOOSE = 1e3  # A sigma.
 
-Locate = Callable[[Sequence[int], Sequence[int]], Joint]  # Landmarks and own poses, in one frame.
+# From some landmarks and own poses to the frame that has them all, and their means.
+Locate = Callable[[Sequence[int], Sequence[int]], tuple[str, Floats, Floats]]
 
 
 class Drags:
@@ -126,14 +127,14 @@ def _moves(free: Window, pins: Ints, locate: Locate) -> Floats | None:
     if len(free.landmarks) < group.dim:
         return None
     try:
-        believed = locate(free.landmarks.tolist(), pins.tolist())
+        frame, points, means = locate(free.landmarks.tolist(), pins.tolist())
     except UnanswerableError:
         return None
-    into = group.pose_of(*alignment(believed.landmark_means, free.points))
-    reshaping = group.from_local(into, believed.landmark_means) - free.points
+    into = group.pose_of(*alignment(points, free.points))
+    reshaping = group.from_local(into, points) - free.points
     if np.abs(reshaping).max() > MOST_RESHAPING_M:
         return None
-    moves = group.difference(free.means[places], group.compose(into, believed.pose_means))
-    if free.up is not None and believed.frame == MINE_FRAME:
+    moves = group.difference(free.means[places], group.compose(into, means))
+    if free.up is not None and frame == MINE_FRAME:
         moves -= free.up_gains[places] @ (group.rotation(into)[:, 2] - free.up)
     return moves - free.gains[places] @ reshaping.ravel()
