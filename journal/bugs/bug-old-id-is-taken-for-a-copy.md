@@ -6,4 +6,6 @@
 
 **Cause.** By reading, `Lineage.reposts` takes any later life that begins as the renamed one did for a copy, though that beginning stayed with the old id. It showed with a beginning of 1,051 measurements, and not with 181.
 
+**Fix.** Only marks of the part that has moved show a copy.
+
 **Test.** `test_the_old_id_can_have_the_log_that_stayed_with_it`.

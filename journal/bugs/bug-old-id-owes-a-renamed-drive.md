@@ -6,4 +6,6 @@
 
 **Cause.** The ledger counted the new drive under the old id. `Succession._renamed_from` takes that back only if the fleet has a copy of the drive.
 
+**Fix.** If the ledger ends just where a renamed drive does, it goes back to where that drive began, and the robots meet to say how far the old id had come.
+
 **Test.** `test_the_old_id_does_not_owe_a_longer_drive_that_was_renamed`.

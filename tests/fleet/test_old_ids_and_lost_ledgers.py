@@ -10,10 +10,10 @@ from driftmap.robot.renaming import rename
 from tests.fleet.days import begin, drive, record, stored, work
 from tests.fleet.support import eventually
 from tests.fleet.test_operator_mishaps import next_day, numbered
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("Monday is forgotten", "with no ledger, the last input is not read")
+@with_control
 def test_a_fleet_that_was_killed_once_still_feeds_a_lost_disk(tmp_path, trigger):
     out = tmp_path / "out"
     work(out, record(tmp_path / "monday", {0: drive(1), 1: drive(2)}))
@@ -60,7 +60,7 @@ def rename_a_second_drive(out, steps, is_wiped):
 
 
 @pytest.mark.long
-@open_bug_with_control("it ignores its log", "a log that begins as a renamed one did is taken for its copy")
+@with_control
 def test_the_old_id_can_have_the_log_that_stayed_with_it(tmp_path, trigger):
     first = rename_a_second_drive(tmp_path, 50, is_wiped=trigger)
     with next_day(tmp_path, "--robots", 3) as fleet:
@@ -72,7 +72,7 @@ def test_the_old_id_can_have_the_log_that_stayed_with_it(tmp_path, trigger):
 
 
 @pytest.mark.long
-@open_bug_with_control("it owes seqs", "the ledger keeps a renamed drive under the old id")
+@with_control
 def test_the_old_id_does_not_owe_a_longer_drive_that_was_renamed(tmp_path, trigger):
     first = rename_a_second_drive(tmp_path, 70 if trigger else 50, is_wiped=False)
     source = begin(tmp_path, None, after=tmp_path, robots=3, settle_s=None).source

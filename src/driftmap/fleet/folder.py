@@ -31,7 +31,8 @@ RECEIPT_BYTES = 20
 # What belongs to one shift. The manifest goes last: it marks the rest as ours.
 RESULTS = (
     *("report.json", "report.html", "map.g2o", "truth.json", "answers", "poses", "samples"),
-    *("records.msgpack", "used-seqs.json", "input", "earlier", "earlier.msgpack", "run.json"),
+    *("records.msgpack", "used-seqs.json", "seen-seqs.json", "input", "earlier", "earlier.msgpack"),
+    "run.json",
 )
 # What a run writes, and so all that `--overwrite` deletes.
 ENTRIES = ("fleet.json", "robots", "logs", "receipts", "earlier.partial", "shifts", *RESULTS)
@@ -100,6 +101,7 @@ class RunFolder:
         self.summaries = self.earlier / "shifts.msgpack", self.path / "earlier.msgpack"  # One is a spare.
         self.records = self.path / "records.msgpack"  # Only on the machine that writes the report.
         self.ledger = self.path / "used-seqs.json"
+        self.seen = self.path / "seen-seqs.json"
         self.shifts = self.path / "shifts"
         self.receipts = self.path / "receipts"  # Only in a `run` on several machines.
 

@@ -22,7 +22,7 @@ from driftmap.fleet.folders.inputs import (
     replaces_a_robot,
     save_input,
 )
-from driftmap.fleet.folders.ledger import Entries, entries_in
+from driftmap.fleet.folders.ledger import Entries, least_entries_in
 from driftmap.fleet.folders.manifest import Manifest, RefilledError, RemadeError, kept_source, shifts_before
 from driftmap.fleet.folders.shifts import FurtherShift, today
 from driftmap.fleet.folders.succession import Succession
@@ -234,7 +234,7 @@ class Claim:
                 succession.check(shift)
                 return succession, shift
 
-            entries = entries_in(before) or Entries(rewound=True)
+            entries = least_entries_in(before)
             self._tips, strangers = entries.sure_tips(), entries.strangers(before)
             succession, shift = checked(entries.used, strangers)
             succession.keep_logs(draft := self._drafted())

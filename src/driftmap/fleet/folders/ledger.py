@@ -1,11 +1,13 @@
 """How far each robot's log has reached, which its own disk forgets if it is emptied, restored or swapped.
 
 The file is there only while the fleet is stopped, and only if every start before ended in order. So whoever
-finds it can trust it, and whoever doesn't must ask the robots what they hold.
+finds it can trust it, and whoever doesn't must ask the robots what they hold. A second file outlasts a kill,
+and has how far each log has been *seen* to reach, which may be less.
 """
 
 import asyncio
 import contextlib
+import threading
 import zlib
 from collections.abc import Collection, Iterable
 from pathlib import Path
@@ -15,6 +17,7 @@ import msgspec
 
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.model.errors import InputError
+from driftmap.robot.departures import departures_in
 from driftmap.robot.sqlite_disk import marked_in, read_batches
 from driftmap.system.files import sync_path
 
@@ -73,25 +76,43 @@ def entries_in(folder: RunFolder) -> Entries | None:
         return None
 
 
+def _seen_in(folder: RunFolder) -> dict[int, int]:
+    try:
+        return msgspec.json.decode(folder.seen.read_bytes(), type=dict[int, int])
+    except (OSError, msgspec.DecodeError):
+        return {}
+
+
+def least_entries_in(folder: RunFolder) -> Entries:
+    """As much as is known. A drive that has been renamed no longer counts under its old id."""
+    entries = entries_in(folder) or Entries(_seen_in(folder), rewound=True)
+    for disk in folder.disks():
+        for gone in departures_in(disk) if disk.name.isdecimal() else ():
+            if disk.name != str(gone.robot) and entries.used.get(gone.robot) == gone.end:
+                entries.used[gone.robot], entries.rewound = gone.first, True
+    return entries
+
+
 class Ledger:
     """Open it before any robot starts, and close it once they have all ended."""
 
     def __init__(self, folder: RunFolder, robots: Collection[int]) -> None:
         """`robots` may grow."""
         self._folder, self._robots = folder, robots
-        self._entries: Entries | None = None
+        self._entries, self._is_whole = Entries(), False
+        self._seen: dict[int, int] = {}  # As last written.
+        self._writing = threading.Lock()
 
     def open(self) -> None:
-        self._entries = entries_in(self._folder)
+        entries = entries_in(self._folder)
+        self._entries, self._is_whole = entries or Entries(_seen_in(self._folder)), entries is not None
         self.note(*self._robots)
         self._folder.ledger.unlink(missing_ok=True)
         sync_path(self._folder.path)
 
     def note(self, *robots: int) -> None:
         """Call it whenever one starts or ends, since its disk may be changed in between."""
-        if (entries := self._entries) is None:
-            return
-        self._note_marks(entries, robots)
+        self._note_marks(entries := self._entries, robots)
         for robot in robots:
             entries.rewound |= entries.is_swapped(robot, disk := self._folder.disk(robot))
             if tip := _tip_at(disk, max(entries.used.get(robot, 0) - 1, 0)):
@@ -107,12 +128,19 @@ class Ledger:
     async def follow(self) -> None:
         """For disks that vanish under a running robot."""
         while True:
-            if self._entries is not None:
-                self._note_marks(self._entries, self._robots)
+            self._note_marks(self._entries, self._robots)
+            await asyncio.to_thread(self._keep_seen, self._entries.used.copy())
             await asyncio.sleep(PERIOD_S)
+
+    def _keep_seen(self, used: dict[int, int]) -> None:
+        with self._writing, contextlib.suppress(OSError):
+            if any(count > self._seen.get(robot, 0) for robot, count in used.items()):
+                write_json(self._folder.seen, used)
+                self._seen = used
 
     def close(self) -> None:
         self.note(*self._robots)
+        self._keep_seen(self._entries.used.copy())
         with contextlib.suppress(OSError):
-            if self._entries is not None:
+            if self._is_whole:
                 write_json(self._folder.ledger, self._entries, durable=True)
