@@ -54,6 +54,20 @@ def test_an_error_of_ranges_alone_is_covered(seed):
     assert not failures, failures[0]
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(102770, id="a wrong tag size"),
+        pytest.param(101191, id="a late camera"),
+        pytest.param(101330, id="a wrong tag size beside a peer", marks=pytest.mark.long),
+        pytest.param(103149, id="noisy wheels", marks=open_bug(MISSED, "no chain shows the steps' jitter")),
+    ],
+)
+def test_an_error_is_covered_with_steps_from_keyframes(seed):
+    failures = Trial(seed).run().failures
+    assert not failures, failures[0]
+
+
 @open_bug(MISSED, "among tags, an error is covered only once its robot is sure")
 def test_sums_cover_a_bias_that_is_likely_but_not_sure():
     mine = Mine(5, 150, bend=0).hang_tags(8)

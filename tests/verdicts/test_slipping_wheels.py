@@ -6,12 +6,11 @@ import pytest
 
 from driftmap.model.measurements import Sighting
 from tests.engines.clustered.fleet.table import Table
-from tests.open_bugs import open_bug
 from tests.verdicts.drawn.trial import Trial
+from tests.verdicts.mines import Camera, Mine, go, stop
 from tests.verdicts.slipping import Slip, misses
-from tests.verdicts.told import MISSED
+from tests.verdicts.told import MISSED, TOO_WIDE, played
 
-OUTVOTED = open_bug(MISSED, "they outvote the true step into that keyframe")
 QUICK = 6, 25, 27, 32, 54, 60, 65, 92
 
 
@@ -33,13 +32,25 @@ def test_a_false_range_between_true_ones_is_no_slip(seed):
     assert table.engine(0).poses(0, 10**6, 1).covariances[:, 0, 0].max() < 0.06**2
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_an_id_that_is_read_at_another_tags_spot_is_no_slip(seed):
+    mine = Mine(seed, 50, bend=0).hang_tags(20, first_m=5, wall_m=1)
+    mine.drive(0, [go(12, 1.5), stop(3), go(30, 1.5)], Camera(reach_m=8), hz=5)
+    [each for each in mine.of_kind("sighting") if each["landmark"] == 1][-5].update(landmark=0, false=True)
+    told = played(mine)
+    assert len(told.snapshot.evidence.rejected) == 1
+    assert told.finding().ratios["pose"].max() < 1.5, TOO_WIDE
+
+
 @pytest.mark.parametrize(
     "seed",
     [
         pytest.param(2103, id="a leap that a rough camera spans"),
         pytest.param(1044, id="a stand that ranges refute"),
         pytest.param(2143, id="a slip in several steps from one keyframe"),
-        pytest.param(3283, id="a slip in all the steps from one keyframe", marks=OUTVOTED),
+        pytest.param(3283, id="a slip in all the steps from one keyframe"),
+        pytest.param(100705, id="a spin across a keyframe, among ranges"),
+        pytest.param(100864, id="a stand across keyframes", marks=pytest.mark.long),
         pytest.param(3265, id="a spin at one pose a second", marks=pytest.mark.long),
         pytest.param(1025, id="a spin that no one sighting refutes", marks=pytest.mark.long),
         pytest.param(2084, id="a stand that is within its noise", marks=pytest.mark.long),

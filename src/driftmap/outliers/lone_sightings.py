@@ -33,7 +33,7 @@ def true_variances(solution: Solution) -> dict[int, float]:
     last two of its tag: a slip, a move or a wrong scale cancels in both, and twins do in the second.
     """
     problem, found = solution.problem, dict[int, float]()
-    if len(ends := _lone_ends(solution)) * problem.group.dim <= _SURE_SIGMAS**2:
+    if len(ends := lone_ends(solution)) * problem.group.dim <= _SURE_SIGMAS**2:
         return found
     ends = ends[np.lexsort((problem.anchor[problem.end_claim[ends]], problem.end_node[ends]))]
     claims, tags = problem.end_claim[ends], problem.end_node[ends]
@@ -75,7 +75,7 @@ def lag_of(solution: Solution, robot: int | None, paces: Callable[[Ints], Floats
     `paces` gives the step at each of some pose ids. With S the change in the whitened residuals if every
     sighting were a pose late, the information is Sᵀ S − Sᵀ J Σ Jᵀ S: what the poses and tags can't take up.
     """
-    problem, ends = solution.problem, _lone_ends(solution)
+    problem, ends = solution.problem, lone_ends(solution)
     claims = problem.end_claim[ends[solution.inside[problem.end_claim[ends]]]]
     claims = claims[_are_of(problem, robot, problem.anchor[claims])]
     if len(claims) * problem.group.dim <= _SURE_SIGMAS**2:
@@ -97,7 +97,7 @@ def _are_of(problem: Problem, robot: int | None, poses: Ints) -> Ints:
     return np.flatnonzero([problem.keys.poses[node][0] == robot for node in poses.tolist()])
 
 
-def _lone_ends(solution: Solution) -> Ints:
+def lone_ends(solution: Solution) -> Ints:
     """Of sightings, in or out, whose pose and tag are in one frame."""
     problem, frames = solution.problem, solution.lineariser.frames
     is_lone = (

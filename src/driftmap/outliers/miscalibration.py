@@ -35,7 +35,7 @@ from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, owners, runs
 from driftmap.gaussian.solution import Marginals, Solution
 from driftmap.gaussian.table import Row
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.calibration_trial import testimony
 from driftmap.outliers.gating.noise import overall_scale
 from driftmap.outliers.lone_sightings import true_variances
@@ -108,7 +108,8 @@ class _Seen(NamedTuple):
 
     information: Floats
     scores: Floats
-    robots: Ints
+    robots: Ints  # By set of unknowns, after the fleet's.
+    is_unfitted: Bools
     is_shown: bool
 
 
@@ -170,13 +171,19 @@ class Miscalibration:
             scores[::_KINDS] -= self._jacobian.T @ later @ moves[:, :-1:_KINDS]
             scores[0] += lengths @ later
         noise = max(noise, owned.lasting)  # Its slow swings would pass for errors.
-        self._seen = _Seen(information / noise, scores / noise, robots, owned.is_sure or bool(stretched))
+        self._seen = _Seen(
+            information / noise,
+            scores / noise,
+            robots,
+            np.isin(robots, _unfitted(problem, owned)),
+            owned.is_sure or bool(stretched),
+        )
         if solution.calibrated is not None and not (self._noisy or self._excess.any() or stretched):
             moves[:, -1] = _moved_from(solution.calibrated, solution)
         self._stated, self._offsets, self._row_bias = stated, offsets, flaws[:, 0]
         self._slopes, self._noise, self._authors = moves, noise, sums.authors
         self._summed_at = dict(zip(suspects.tolist(), at.tolist(), strict=True))
-        means, root = (with_places and self._tried(ints(()))) or _posterior(*self._seen)
+        means, root = (with_places and self._tried(ints(()))) or _posterior(self._seen)
         self._force, self._taken = force, np.append(offsets @ means, lengths[first:] * means[0])
         is_tested = lineariser.verticals and (problem.anchor[solution.inside] == 0).sum() > 1
         self._lean = lean = self._leaning(0).shown() if is_tested else None
@@ -222,7 +229,7 @@ class Miscalibration:
         )
 
     def trial(self, anchors: Ints) -> Correction | None:
-        """The correction, if those rejected anchors are true and no tag has two places."""
+        """The correction, if those rejected anchors and sightings are true and no tag has two places."""
         return self._correction(tried[0]) if (tried := self._tried(anchors)) else None
 
     def levelled(self) -> Correction | None:
@@ -258,8 +265,8 @@ class Miscalibration:
         """As `_posterior`. None unless it explains more witnesses than it has unknowns to do so with."""
         if not (more := testimony(self._solution, anchors, self._slopes, self._noise)):
             return None
-        information, scores, robots, is_shown = self._seen
-        means, root = _posterior(information + more.information, scores + more.scores, robots, is_shown)
+        information, scores = self._seen.information + more.information, self._seen.scores + more.scores
+        means, root = _posterior(self._seen._replace(information=information, scores=scores))
         freedom = round(np.trace(root.T @ more.information @ root))
         return (means, root) if means.any() and more.witnesses > freedom else None
 
@@ -403,31 +410,46 @@ def _unknowns(
     return np.hstack([own, *(own * part[:, None] for part in parts)]), np.append(chosen, stated.robot[drives])
 
 
+def _unfitted(problem: Problem, owned: Admitted) -> Ints:
+    """The robots that have lone sightings, and no estimate of their own errors."""
+    is_lone = problem.of_kind(Kind.DOUBTFUL)[problem.end_claim] & (problem.end_node >= problem.pose_count)
+    poses = np.unique(problem.anchor[problem.end_claim[is_lone]])
+    robots = {problem.keys.poses[node][0] for node in poses[poses > 0].tolist()}
+    return ints(
+        x % 2**63 for x in robots & owned.eras.keys() if not any(y.errors.any() for y in owned.eras[x])
+    )
+
+
 def _leeway(eras: dict[int, list[Calibration]], robots: Ints) -> Floats:
     """By unknown: how far an owner that has measured its gyro's bias may be off in that."""
     sigmas = {robot: x.yaw_sigma for robot, (x, *_) in eras.items() if x.yaw_sigma < _MEASURED}
     return np.kron([0.0, *(sigmas.get(robot, 0.0) for robot in robots.tolist())], [0.0, 0.0, _PRICE**0.5])
 
 
-def _posterior(information: Floats, scores: Floats, robots: Ints, is_shown: bool) -> tuple[Floats, Floats]:
+def _posterior(seen: _Seen) -> tuple[Floats, Floats]:
     """The mean and a root of the covariance, under the spreads that explain the scores best.
 
     Unless an owner has shown an error, cameras agree with wheels. A stretch then takes an error in both.
+    Where an owner can't compare them, a stretch less the wheels' scale is one error too: the camera's.
     """
-    kinds = np.append(np.arange(_KINDS), _KINDS + np.arange(_KINDS * len(robots)) % _KINDS)
-    prices = _PRICE * np.tile([1 if is_shown else 2, 1, 1], 2)
+    information, scores, robots, is_unfitted, is_shown = seen
     if not (np.isfinite(information).all() and np.isfinite(scores).all()):
-        return np.zeros(len(kinds)), np.empty((len(kinds), 0))
+        return np.zeros(len(scores)), np.empty((len(scores), 0))
+    sets, kinds = np.divmod(np.arange(len(scores)), _KINDS)
+    cameras, units = 1 + np.flatnonzero(is_unfitted), np.eye(len(scores))
+    lift = np.hstack([units, units[:, _KINDS * cameras] - units[:, _KINDS * cameras + 1]])
+    sets, kinds = np.append(sets, cameras), np.append(kinds + _KINDS * (sets > 0), 0 * cameras + 2 * _KINDS)
+    prices = _PRICE * np.append(np.tile([1 if is_shown else 2, 1, 1], 2), 1)
     values, axes = np.linalg.eigh((information + information.T) / 2)
     axes, values = axes[:, values > 0], values[values > 0]  # A score with no information would run away.
-    information, scores = (axes * values) @ axes.T, axes @ (scores @ axes)
-    cost, *found = _likeliest(information, scores, kinds, prices)
-    if found[0][_KINDS:].any() and (count := len(np.unique(robots))) > 1:
+    information, scores = lift.T @ (axes * values) @ axes.T @ lift, axes @ (scores @ axes) @ lift
+    cost, means, root = _likeliest(information, scores, kinds, prices)
+    if means[_KINDS:].any() and (count := len(np.unique(robots))) > 1:
         # Peers that agree are hardly off alike, so one robot may be to blame, if no other would do.
-        gains = (scores**2 / (1 + information.diagonal())).reshape(-1, _KINDS)[1:].max(axis=1)
-        is_blamed = robots == robots[gains.argmax()]
-        is_free = np.append(True, is_blamed).repeat(_KINDS)
-        alone, means, root = _likeliest(
+        gains, whose = (scores**2 / (1 + information.diagonal()))[_KINDS:], robots[sets[_KINDS:] - 1]
+        is_blamed = whose == whose[gains.argmax()]
+        is_free = np.append([True] * _KINDS, is_blamed)
+        alone, *found = _likeliest(
             information * np.outer(is_free, is_free),
             scores * is_free,
             kinds,
@@ -435,15 +457,15 @@ def _posterior(information: Floats, scores: Floats, robots: Ints, is_shown: bool
             (*_SPREADS, _LONE_SPREAD),
         )
         if alone + 2 * np.log(count) < cost and gains.max() - gains[~is_blamed].max() > _PRICE:
-            return means, root * is_free[:, None]
-    return found[0], found[1]
+            means, root = found[0], found[1] * is_free[:, None]
+    return lift @ means, lift @ root
 
 
 def _likeliest(
     information: Floats, scores: Floats, kinds: Ints, prices: Floats, tried: Sequence[float] = _SPREADS
 ) -> tuple[float, Floats, Floats]:
     """The same, after their cost."""
-    spreads, is_changed = np.zeros(2 * _KINDS), np.eye(2 * _KINDS, dtype=bool)
+    spreads, is_changed = np.zeros(len(prices)), np.eye(len(prices), dtype=bool)
     while True:  # One kind at a time.
         cases = np.vstack([spreads, *(np.where(is_changed, spread, spreads) for spread in tried)])
         sigmas = cases[:, kinds]

@@ -43,19 +43,19 @@ def camera_of(pool: Pool, belief: Belief, said: Camera, store: Store, forces: Fo
         lag = 0.0
     elif pool.alone(LAG)[1] < _SURE_SIGMAS**2:
         lag = _lag_by_lone_sightings(belief, store, lag)
-    held_back = _held_back(store, lag)
+    held_back = _held_back(store, belief, lag)
     if held_back and said.held_back and dist(held_back, said.held_back) < _NEWS * hypot(*held_back):
         held_back = said.held_back
     return said._replace(stretch=stretch, lag=lag, held_back=held_back)
 
 
-def _held_back(store: Store, lag: float) -> tuple[float, ...]:
+def _held_back(store: Store, belief: Belief, lag: float) -> tuple[float, ...]:
     """A prior holds its pose in place, so there the lag moves the whole map ahead instead."""
     blocks = [block for block in store.blocks if block.priors] if lag else []
     chains = (store.chain(x.first, x.end) for x in blocks[:: 1 + len(blocks) // _MOST_BLOCKS])
     if not len(poses := np.unique(ints(prior.pose for chain in chains for prior in store.priors_on(chain)))):
         return ()
-    moves = lags_of(store, lag, poses)
+    moves = lags_of(store, lag, poses, belief.paces)
     return tuple(round(x, 4) + 0.0 for x in moves[np.linalg.norm(moves, axis=1).argmax()].tolist())
 
 
@@ -86,7 +86,7 @@ def _revised(said: float, found: float) -> float:
 
 def _lag_by_lone_sightings(belief: Belief, store: Store, said: float) -> float:
     """As it has `said`, unless they are sure of a lag, or rule that one out."""
-    lag, information = belief.lag_by_lone_sightings(partial(paces_of, store))
+    lag, information = belief.lag_by_lone_sightings(partial(paces_of, store, belief.paces))
     if lag * information**0.5 > _SURE_SIGMAS:
         return _revised(said, round(lag, 4))
     return 0.0 if (said / 2 - lag) * information**0.5 > _SURE_SIGMAS else said

@@ -277,7 +277,7 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints, is_blamed: bool = Fals
 def _lasting_besides(loose: Sensitivity, giving: Giving) -> int:
     """Odometry's errors and noise make residuals last too, so those are taken out first."""
     chain = loose.corrected(likeliest(loose.fit.chain.group, giving.moments)[0])
-    return lasting_in(replace(loose.fit, chain=chain).settled(pinned=True).fit)
+    return lasting_in(replace(loose.fit, chain=chain).settled(pinned=True).fit, is_loosened=True)
 
 
 def _is_faultless(fit: Fit) -> bool:

@@ -13,12 +13,13 @@ _BY_CHANCE = 3.0  # Sigmas of a correlation.
 _SHOWN = 2.0  # In variance.
 
 
-def lasting_in(fit: Fit) -> int:
+def lasting_in(fit: Fit, is_loosened: bool = False) -> int:
     """The variance of the mean of many sightings over the stated, and at least 1. The typical track decides.
 
     With a correlation of r from each to the next, that is (1 + r) / (1 − r) times each one's. The fit takes
     up much of the slow noise. So once the residuals show that noise lasts, r comes from how little each
-    differs from the next, beside its stated variance.
+    differs from the next, beside its stated variance. Loosened steps take up more still, so then only the
+    residuals' correlation is asked for, and not their size.
     """
     chain, lengths = fit.chain, fit.chain.track_lengths
     if not (is_long := lengths >= _SHORTEST_TRACK).any():
@@ -30,7 +31,8 @@ def lasting_in(fit: Fit) -> int:
     squares = np.bincount(tracks, np.square(residuals).sum(axis=1))[is_long]
     counts = lengths[is_long] * chain.group.dim
     correlations, variances = shared / (squares + TINY), np.minimum(squares / counts, 1)
-    if median_low(variances * _factor(correlations - _BY_CHANCE / counts.sum() ** 0.5)) < _SHOWN:
+    least = _factor(correlations - _BY_CHANCE / counts.sum() ** 0.5)
+    if median_low(least if is_loosened else variances * least) < _SHOWN:
         return 1
     return int(median_low(_factor(1 - (1 - correlations) * variances).clip(max=lengths[is_long])))
 

@@ -17,7 +17,7 @@ from driftmap.engines.clustered.chain import spots
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Settled
-from driftmap.engines.clustered.path.screening.screening import as_positions, spanned
+from driftmap.engines.clustered.path.screening.screening import OTHER_SPOT_M, as_positions, spanned
 from driftmap.engines.clustered.path.screening.slips import odd_steps
 from driftmap.engines.clustered.path.screening.stands import runs_in
 from driftmap.gaussian import motion, regular
@@ -67,10 +67,11 @@ class Judged:
         """Around the blamed steps between those places, if there are any."""
         if not self.blamed[first:last].any():
             return None
-        group, suspect = self.chain.group, self._around(self.blamed)
+        group, judged = self.chain.group, self._fit(self.is_rejected, self._pace, ~self.is_out)
+        strained = _strained(judged)
+        suspect = self._around(self.blamed | strained)
         if not self._may_go_on_unseen:
             suspect &= spanned(self.chain)
-        judged = self._fit(self.is_rejected, self._pace, ~self.is_out)
         errors = np.maximum(self._pace, self._mean_error(judged))
         rival = self._fit(suspect, errors, ~self.is_out)
         if self._witnesses:
@@ -85,7 +86,7 @@ class Judged:
             rival = heard
         is_own = np.zeros_like(suspect)
         is_own[first:last] = self.blamed[first:last]
-        places = np.flatnonzero(self._around(is_own)) + 1
+        places = np.flatnonzero(self._around(is_own | strained)) + 1
         gaps = group.difference(judged.fit.poses[places], rival.fit.poses[places])
         variances = np.maximum(_variances(rival) - _variances(judged), 0.0)[places]
         sums = (np.add.reduceat(x, [0, group.dim], axis=1) for x in (gaps**2, variances))
@@ -125,6 +126,7 @@ class Judged:
             return found
         poses = motion.reckon(chain.steps.values)
         for rows in tails:
+            rows = np.append(rows[0], rows[1:][~self._are_misread(poses, rows[1:])])
             (points, variances), places = chain.sighted(poses, rows), chain.seen_from[rows]
             noise_m = np.sqrt(gate(1) * (variances[1:] + variances[:-1]))
             jumps_m = np.linalg.norm(np.diff(points, axis=0), axis=1)
@@ -135,6 +137,17 @@ class Judged:
                 jump = np.diff(chain.group.to_local(poses[first], points[:2]), axis=0)[0]
                 found.append(_Witnesses(heard, first, last, self._is_paced(kept, out, jump)))
         return found
+
+    def _are_misread(self, poses: Floats, rows: Ints) -> Bools:
+        """Whether each of one tag's sightings is at the spot of another, as that is next seen."""
+        chain = self.chain
+        kept = np.flatnonzero(~self.is_out & (chain.tracks != chain.tracks[rows[0]]))
+        (points, variances), found = chain.sighted(poses, rows), np.zeros(len(rows), dtype=np.bool_)
+        for track in (kept[own] for own in batches(chain.tracks[kept])):
+            others, more = chain.sighted(poses, track.take(track.searchsorted(rows), mode="clip"))
+            most = gate(chain.group.dim) * (variances + more)
+            found |= np.square(points - others).sum(axis=1) < np.minimum(most, OTHER_SPOT_M**2)
+        return found & ~spots.is_undirected(chain)[rows]
 
     def _is_paced(self, kept: int, out: int, jump: Floats) -> bool:
         """Whether a tag's jump between those places would mostly go, at some pace beyond the kept one.
@@ -190,6 +203,12 @@ class Judged:
         roots[at] = regular.cholesky(regular.inverse(covariances)).mT
         chain = as_positions(chain.keeping(~spots.is_unplaced(chain)))
         return suspect_fit(replace(chain, steps=replace(chain.steps, roots=roots)), pinned=True)
+
+
+def _strained(settled: Settled) -> Bools:
+    """The steps that fail by the sightings. They are in if they were issued before those came."""
+    dof, misfits = settled.fit.chain.group.dof, np.square(settled.fit.step_rows[..., -1]).sum(axis=1)
+    return np.asarray(misfits > gate(dof) * max(float(np.median(misfits)) / gate(dof, 0.5), 1.0))
 
 
 def _cleared(places: Ints, least: float) -> float:

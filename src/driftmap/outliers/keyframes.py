@@ -1,0 +1,58 @@
+"""What a belief shows of a robot whose steps are each measured from its last keyframe.
+
+Such steps make no chain, so their owner can't work this out from its log. See journal/lone-sightings.md.
+"""
+
+import numpy as np
+
+from driftmap.gaussian import regular
+from driftmap.gaussian.ragged import ints
+from driftmap.gaussian.solution import Solution
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.hypotheses.stretches import roots_of
+from driftmap.outliers.lone_sightings import lone_ends
+from driftmap.outliers.structure import forest
+from driftmap.outliers.structure.drives import drives_of, step_ends
+
+
+def beside_slips(solution: Solution, robot: int | None) -> tuple[Ints, Floats]:
+    """The ids of that robot's poses around each rejected step from a keyframe, and the variance each needs.
+
+    Wheels slip for a while, so the steps from that keyframe and its two neighbours may each have part of the
+    error. Each pose may then be off by as much of it as its own sightings allow, whether they are in or out.
+    """
+    problem, group, frames = solution.problem, solution.problem.group, solution.lineariser.frames
+    ends = step_ends(problem)
+    ends = ends[np.array([problem.keys.poses[x][0] == robot for x in problem.end_node[ends].tolist()], bool)]
+    steps, lasts = problem.end_claim[ends], problem.end_node[ends]
+    firsts = problem.anchor[steps]
+    is_false = ~solution.inside[steps] & (frames[firsts] == frames[lasts]) & (np.bincount(firsts)[firsts] > 1)
+    if not len(false := np.flatnonzero(is_false & (problem.claim_rows[steps] == group.dof))):
+        return false, np.empty(0)
+    residuals = solution.whitened(steps[false])[1].reshape(-1, group.dof, 1)
+    errors = regular.solve(roots_of(solution, steps[false]), residuals)[:, : group.dim, 0]
+    moves = np.zeros((problem.node_count, group.dof))
+    worst = forest.firsts(firsts[false], -(sizes_m := np.linalg.norm(errors, axis=1)))
+    for at in worst[sizes_m[worst].argsort()].tolist():
+        keyframe = firsts[false[at]]
+        is_near = np.isin(firsts, [keyframe, *firsts[lasts == keyframe], *lasts[firsts == keyframe]])
+        moves[np.append(lasts[is_near], keyframe), : group.dim] = errors[at]
+    nodes, seen = np.flatnonzero(moves.any(axis=1)), problem.end_claim[lone_ends(solution)]
+    jacobian, misses = solution.whitened(seen := seen[np.isin(problem.anchor[seen], nodes)])
+    slopes, pose = jacobian @ moves.ravel(), nodes.searchsorted(problem.anchor[seen]).repeat(group.dim)
+    scores, weights = (np.bincount(pose, slopes * each, len(nodes)) for each in (misses, slopes))
+    shares = np.minimum((scores / (1 + weights)) ** 2 + 1 / (1 + weights), 1.0)
+    return ints(problem.keys.poses[x][1] for x in nodes.tolist()), shares * (moves[nodes] ** 2).sum(axis=1)
+
+
+def believed_paces(solution: Solution, robot: int | None, ids: Ints) -> Floats:
+    """The mean step between the poses on both sides of each, in its drive. Nil if it has none."""
+    problem, frames = solution.problem, solution.lineariser.frames
+    nodes = problem.keys.find_poses([(robot or 0, pose) for pose in ids.tolist()]).clip(0)
+    drives = drives_of(problem)
+    sides = (nodes + np.array([[-1], [1]])).clip(0, len(drives) - 1)
+    before, after = np.where(
+        (drives[sides] == drives[nodes]) & (frames[sides] == frames[nodes]), sides, nodes
+    )
+    moves = problem.group.difference(solution.values[before], solution.values[after])
+    return moves / np.maximum(after - before, 1)[:, None]
