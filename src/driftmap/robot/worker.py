@@ -31,6 +31,7 @@ TRIM_AFTER_S = 3.0  # With no large job, so that solves in quick succession reus
 TRIM_AT_LATEST_S = 15.0  # A robot that never rests must still give back the holes in its heap.
 DISK_PATIENCE_S = 0.02  # A step that waits no longer for the disk is not held up by a query.
 _LOOK_AGAIN_S = 0.02
+STARVED_S = 2.0  # After a step this long, the engine no longer gives way, or it would hardly get a core.
 
 T = TypeVar("T")
 
@@ -90,7 +91,7 @@ class BackThreads(NamedTuple):
     """A thread can't take its niceness back, so there are two. They never work at once."""
 
     usual: BackThread
-    prompt: BackThread  # For the steps that other robots are waiting for.
+    prompt: BackThread  # For the steps that other robots are waiting for, and for an engine that is starved.
 
     @classmethod
     def start(cls, niceness: int) -> "BackThreads":
@@ -124,6 +125,7 @@ class Worker:
         self._nap_until_s = math.inf
         self._queries_until_s = self._smallest_until_s = -math.inf
         self._failure: Exception | None = None
+        self._step_s = 0.0  # How long the last one took.
         self._stepped, self._stirred = asyncio.Event(), asyncio.Event()
         self.busy_s = {"step": 0.0, "query": 0.0}
         self.jobs = {"step": 0, "query": 0}
@@ -221,12 +223,17 @@ class Worker:
         if timer is not None:
             timer.cancel()
 
+    @property
+    def _thread(self) -> BackThread:
+        is_starved = max(self._step_s, self._front.exchange.post_delay_s) > STARVED_S
+        return self._threads.prompt if is_starved and self._front.exchange.measuring else self._threads.usual
+
     async def _step(self, now_s: float) -> None:
-        thread = self._threads.prompt if self._front.is_awaited(now_s) else self._threads.usual
+        thread = self._threads.prompt if self._front.is_awaited(now_s) else self._thread
         inbox = self._front.take_inbox(now_s)
         self._note_handover()
         draft = await thread.run(partial(self._back.think, inbox, now_s))
-        took_s = self._account("step", now_s)
+        took_s = self._step_s = self._account("step", now_s)
         is_written = not draft.writes or await self._on_disk(partial(self._back.write, draft))
         outcome = self._back.conclude(draft, is_written)
         if self._failure is None and self._front.must_prepare(outcome):
@@ -266,7 +273,7 @@ class Worker:
         answer = self._cache.get(query)
         try:
             if answer is None:
-                answer = await self._threads.usual.run(partial(self._back.answer, query, inbox))
+                answer = await self._thread.run(partial(self._back.answer, query, inbox))
         except Refusal as refusal:
             waiting.reply.set_result(refusal)
         else:

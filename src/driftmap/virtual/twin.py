@@ -9,7 +9,18 @@ from typing import Any, cast
 from driftmap.engines.base import Engine, EngineFactory, Outbox, Setup
 from driftmap.model.messages import Reach
 
-_EVENTS = "measure", "note_clock", "wind_up", "absorb", "add_sums", "read", "note_clock_step", "note_asked"
+_EVENTS = (
+    "measure",
+    "note_clock",
+    "wind_up",
+    "absorb",
+    "note_time",
+    "note_delay",
+    "add_sums",
+    "read",
+    "note_clock_step",
+    "note_asked",
+)
 _SENT = "records", "letters", "increments", "wake_s"  # Notes stay with the robot, and may cache an answer.
 
 

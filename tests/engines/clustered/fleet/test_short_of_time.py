@@ -14,10 +14,11 @@ from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire import terms
 from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.formats import open_source
 from driftmap.model.messages import SumNews
 from driftmap.robot.front import Front
 from driftmap.virtual.feed import Feed
-from tests.engines.clustered.fleet.table import Overheard, Table, demo
+from tests.engines.clustered.fleet.table import Overheard, Table, demo, logs_in
 from tests.engines.clustered.fleet.test_mishaps import located
 from tests.engines.clustered.fleet.test_traffic import SMALL
 
@@ -135,6 +136,22 @@ def test_a_fleet_that_is_short_of_cores_does_no_more_for_the_same_input(seed):
     starved.rest().assert_exact()
     shares = [own / usual for own, usual in zip(work_of(starved), work_of(healthy), strict=True)]
     assert max(shares) < 1.1, shares
+
+
+@pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.long) for seed in (2, 3))])
+def test_engines_that_were_minutes_behind_promote_no_more_closures(seed):
+    overrides = {"duration_s": 200, "rates.closures_per_min": 60}
+    logs = logs_in(open_source("underfold", robots=5, seed=seed, overrides=overrides))
+    healthy, late = Table(logs, seed=seed).rest(), Table(logs, seed=seed)
+    late.run_until(30.0)
+    for robot in late.hosts:
+        late.slow_down(robot, 1000.0)
+    late.run_for(150.0)
+    for robot in late.hosts:
+        late.robot(robot).front._took_s = 150.0
+        late.slow_down(robot, 0.0)
+    assert late.rest().total("closures_promoted") < 1.1 * healthy.total("closures_promoted")
+    late.assert_exact(within_m=0.01, within_rad=0.001)
 
 
 def test_a_sum_that_goes_costs_nothing_for_the_robots_that_it_does_not_have():
