@@ -7,6 +7,6 @@ Its client is then given Wednesday's `seq`s again, and Friday's `--overwrite` wo
 
 **Cause.** `Claim._resumed_source` compares the commands, but never looks whether the fleet in the `--from` folder has worked since.
 
-**Fix.** If a log in the `--from` folder has grown since the shift began, the command could mean either folder. It is refused, and the message gives both ways on.
+**Fix.** If a log in the `--from` folder has grown since the shift began, the command could mean either folder. It is refused, and the message gives both ways on. At first that also locked out a shift that was stopped halfway, as a second tester showed. One with anything left to feed now resumes.
 
 **Test.** `test_two_folders_that_are_used_in_turn_lose_no_shift`.

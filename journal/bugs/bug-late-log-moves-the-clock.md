@@ -7,6 +7,6 @@
 
 **Cause.** A recording's times count from its first, which has changed. `has_fed` ignores `t`, so the fleet resumes, and the new start is added to times that were counted from the old one.
 
-**Fix.** The logs say how the day was counted, so a recording is read on their clock: `fed_later_s`. Any other input whose times have moved is refused. I first meant to store the start in `run.json`, but then correcting every stamp by an hour would have held the feed up for that hour. `test_stamps_over_days.py` draws late logs, added vehicles and further days.
+**Fix.** The logs say how the day was counted, so a recording is read on their clock: `fed_later_s`. Any other input whose times have moved is refused. So is a recording in which only some robots' fed times were edited: at first the first robot's change was applied to all, as a second tester showed. I first meant to store the start in `run.json`, but then correcting every stamp by an hour would have held the feed up for that hour. `test_stamps_over_days.py` draws late logs, added vehicles and further days.
 
 **Test.** `test_a_log_that_comes_late_moves_no_other_robots_stamps`.

@@ -8,6 +8,7 @@ import pytest
 
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.folders.manifest import kept_source
+from driftmap.model.errors import InputError
 from driftmap.robot.log import Log
 from driftmap.robot.sqlite_disk import SqliteDisk
 from tests.fleet.days import drive, record, stored, work
@@ -42,3 +43,21 @@ def test_stamps_outlast_late_logs_added_vehicles_and_further_shifts(tmp_path, se
     for robot, expected in stamps.items():
         told = [source.time_of(robot, item) for item in stored(out, robot) if hasattr(item, "value")]
         assert told == pytest.approx(expected, abs=1e-4, rel=0), robot
+
+
+def test_one_robots_corrected_clock_moves_no_other_robots(tmp_path):
+    def day(fast_s):
+        return record(tmp_path / "day", {0: drive(1, start_s=1.8e9 + fast_s), 1: drive(2, start_s=1.8e9)})
+
+    work(out := tmp_path / "out", day(30), most={0: 50, 1: 50}, finished=False, settle_s=None)
+    with pytest.raises(InputError, match="were fed other measurements"):
+        work(out, day(0), settle_s=None)
+
+
+def test_a_day_that_was_stopped_halfway_resumes_though_the_fleet_before_it_has_gone_on(tmp_path):
+    a, b, day = tmp_path / "a", tmp_path / "b", record(tmp_path / "day", {0: drive(2)})
+    work(a, record(tmp_path / "first", {0: drive(1)}))
+    work(b, day, after=a, most={0: 50}, finished=False)
+    work(a, record(tmp_path / "other", {0: drive(3)}), after=a)
+    work(b, day, after=a)
+    assert stored(b, 0)[-1].value == drive(2)[-1]["value"]

@@ -165,7 +165,9 @@ class Claim:
                 given = run.as_fed(plan, lambda day: FurtherShift(day, kept.earlier, folder, False))
                 if not (is_same_day(today(given), kept.today) and has_fed(given, folder)):
                     return None
-            if not self._in_place and _has_gone_on(RunFolder(Path(plan.after)), kept):
+            rests = (kept.measurements(robot, marked_in(folder.disk(robot)) + 1) for robot in kept.robots)
+            is_over = not any(next(rest, None) for rest in rests)  # So a new shift may be meant.
+            if is_over and not self._in_place and _has_gone_on(RunFolder(Path(plan.after)), kept):
                 raise InputError(
                     f"{plan.after} has measurements that came after {folder.path} began from it. To go on "
                     f"with those, change --out or add --overwrite; to do without, give --from {folder.path}"
@@ -174,7 +176,7 @@ class Claim:
         if not self._has_begun or (plan.settle_s is not None and len(plan.hosts) == 1):
             return None
         source = run.as_fed(plan)
-        is_retimed = not run.is_older and fed_later_s(source, folder)
+        is_retimed = not run.is_older and any(fed_later_s(source, folder))
         if is_retimed or not has_fed(source, folder) or replaces_a_robot(source, folder, run.added):
             raise InputError(
                 f"the robots in {folder.path} were fed other measurements than {plan.input} now holds. For a "

@@ -118,16 +118,19 @@ def has_fed(source: Source, folder: RunFolder) -> bool:
     return all(list(in_parallel(has_fed_robot, source.robots, core_count())))
 
 
-def fed_later_s(source: Source, folder: RunFolder) -> float:
-    """How much later the logs in that folder date a measurement than the input does."""
+def fed_later_s(source: Source, folder: RunFolder) -> set[float]:
+    """How much later the logs in that folder date a measurement than the input does, to a millisecond."""
+    found = set[float]()
     for robot in source.robots:
         first = earlier_seqs(source, robot)
         first += bool(first)  # That one may be a `start` that is no part of the input.
         with contextlib.suppress(InputError, OSError):
             old = next(read_log(folder.disk(robot), first), None)
             if old and (new := next(source.measurements(robot, first), None)) and _agree([old], [new], None):
-                return round(old.t - new.t, 6)
-    return 0.0
+                by_s = round(old.t - new.t, 6)
+                if all(abs(by_s - each) > 1e-3 for each in found):
+                    found.add(by_s)
+    return found
 
 
 def replaces_a_robot(source: Source, folder: RunFolder, added: Collection[int]) -> bool:

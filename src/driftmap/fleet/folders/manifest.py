@@ -141,8 +141,10 @@ class Manifest:
     def as_fed(self, plan: Plan, whole: Callable[[Source], Source] = lambda day: day) -> Source:
         """That input, read as the run's release did if the logs show how. `whole` adds the shifts before."""
         source = whole(day := (plan := self.as_begun(plan)).open())
-        if isinstance(day, Recording) and not self.is_older and (by_s := fed_later_s(source, self._folder)):
-            source = whole(day.delayed(by_s))  # Its earliest log has been added or taken out since.
+        if isinstance(day, Recording) and not self.is_older:
+            by_s = fed_later_s(source, self._folder)
+            if len(by_s) == 1 and any(by_s):  # Its earliest log has been added or taken out since.
+                source = whole(day.delayed(*by_s))
         if not (self.is_older and isinstance(today(source), DataSet)) or has_fed(source, self._folder):
             return source
         unset = [pair for pair in _OLD_READING.items() if pair[0] not in plan.overrides]
