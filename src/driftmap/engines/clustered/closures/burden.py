@@ -114,13 +114,15 @@ class Burden:
         return along_own_bends(own, bends), np.linalg.eigvalsh(own @ own.mT)[:, -1].clip(min=0)
 
 
-def is_throng(shares: Floats, promoted: int, terms: int) -> bool:
+def is_throng(shares: Floats, undecided: int, promoted: int, terms: int) -> bool:
     """Whether all the new closures of a window are promoted, given their likely S and the ends that it has.
 
     Most would be anyway, since peers report as many again, so nearly every pose is a pin. A term saves no pin
     there. It costs rounds of letters for all the ends around it, and each round their conditionals.
     """
-    return len(shares) + promoted >= _THRONG and (2 * shares.max() > MOST_SHARE or promoted > terms)
+    return len(shares) + undecided + promoted >= _THRONG and (
+        2 * shares.max() > MOST_SHARE or promoted > terms
+    )
 
 
 def along_own_bends(some: Floats, every: Floats) -> Floats:
