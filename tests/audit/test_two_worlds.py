@@ -3,6 +3,7 @@
 from copy import deepcopy
 
 import numpy as np
+import pytest
 
 from driftmap.model import measurements as m
 from tests.audit.test_promises import converged
@@ -41,13 +42,20 @@ def test_a_lone_prior_is_believed_since_covering_it_is_inflation_where_it_is_tru
     assert passes_in(worlds, COVERING) == [False, False]
 
 
-def test_so_are_two_surveys_that_agree_against_one_prior():
+@pytest.mark.parametrize("tags", [(7, 42), (7, 21, 42)], ids=["two", "three"])
+def test_so_are_surveys_that_agree_against_one_prior(tags):
     world = gallery(anchored=False)
-    surveys = [false_survey(world, tag, 0.0) for tag in (7, 42)]
+    surveys = [false_survey(world, tag, 0.0) for tag in tags]
     world.false.append(prior(world, OFF_M))
     worlds = world, moved(world, surveys)
     assert passes_in(worlds, 1.0) == [True, True]
     assert passes_in(worlds, COVERING) == [False, False]
+
+
+def test_false_surveys_excuse_no_move_that_true_ones_in_use_rule_out():
+    world = gallery(anchored=False)
+    surveys = [false_survey(world, tag, 0.0) for tag in (7, 21, 42, 14, 35)]
+    assert passes_in((world, moved(world, surveys[:3])), 1.0) == [True, False]
 
 
 def test_a_prior_may_win_against_one_survey_but_must_cover_it_since_that_serves_both_worlds():

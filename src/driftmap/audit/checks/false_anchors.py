@@ -34,14 +34,15 @@ def uncontested(
     """The level of those that excuse a miss. A survey of a `two_placed` tag is no witness against one."""
     false = in_use(suspects)
     if not false or auditor.streams(evidence):
-        return Protection(solution, false)
+        return Protection(solution, false, are_all_false=True)
     losers = true_losers(suspects, two_placed)
     witnesses = replace(suspects, good_aside=losers, false_aside={})
     is_contested = contested(auditor.anchors(evidence), witnesses, solution)[0]
     steps, excusing = true_steps_aside(auditor.whole_logs(evidence), suspects), dict[Kind, Table]()
     is_lone = sum(map(len, false.values())) == 1  # A step rightly loses to two that agree.
     for kind, table in false.items():
-        levels, has_won = Protection(solution, {kind: table}), np.zeros(len(table), dtype=np.bool_)
+        levels = Protection(solution, {kind: table}, are_all_false=True)
+        has_won = np.zeros(len(table), dtype=np.bool_)
         for loser_kind, some in losers.items():
             has_won |= reached_by(levels, loser_kind, some, solution).any(axis=1)
         has_won &= is_contested[factors_of(kind, table, solution.variables, solution.centre).b]
@@ -49,7 +50,7 @@ def uncontested(
             has_won |= _drove_out(levels, steps, solution)
         if not has_won.all():
             excusing[kind] = table.where(~has_won)
-    return Protection(solution, excusing)
+    return Protection(solution, excusing, are_all_false=True)
 
 
 def _drove_out(anchors: Protection, steps: Table, solution: Solution) -> Bools:

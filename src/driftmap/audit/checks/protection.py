@@ -6,6 +6,7 @@ for a position that moves along an axis on which even a kilometre or a radian wo
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -20,7 +21,7 @@ from driftmap.model.arrays import Floats, Ints
 MOST_RATIO = 1.5  # Of a stated level to the audit's.
 _PASSES = 1e-6  # How often a true measurement fails the test.
 _GROSS_M, _GROSS_RAD, _STILL_M = 1e3, 1.0, 0.1
-_ROUNDED_SHARE, _CHECKED_SHARE = 1e-14, 1e-3
+_ROUNDED_SHARE, _UNSEEN_SHARE, _CHECKED_SHARE = 1e-14, 1e-9, 1e-3
 _BORDER = 4.0  # So near the limits of what is unbounded, either reading is right.
 _UNDER_M = 1e-4  # A level may be this much too low, since promise 2 calls two such beliefs the same.
 _OVER_M = 1e-3  # And this much too high, which is the safe side.
@@ -38,7 +39,9 @@ class _Axes(NamedTuple):
 class Protection:
     """Against those measurements, which the solution uses."""
 
-    def __init__(self, solution: Solution, tables: Mapping[Kind, Table]) -> None:
+    def __init__(self, solution: Solution, tables: Mapping[Kind, Table], are_all_false: bool = False) -> None:
+        """If they `are_all_false`, those that only check each other bound nothing."""
+        self._are_all_false = are_all_false
         self._solution, self._parts, self.has_all = solution, list[_Axes](), True
         for kind, table in tables.items():
             factors = factors_of(kind, table, solution.variables, solution.centre)
@@ -64,13 +67,27 @@ class Protection:
         shares, gates, gross = (np.concatenate([part[n] for part in self._parts]) for n in (1, 2, 3))
         moves, levels = self._between(forces, positions).reshape(*shares.shape, count, dim), []
         gross_m = np.linalg.norm(moves, axis=3) * gross[..., None]
+        is_adrift = np.zeros((len(shares), count), dtype=np.bool_)
+        if self._are_all_false and len(shares) > 1:
+            moved = (self._unchecked_together @ moves.reshape(shares.size, -1)).reshape(moves.shape)
+            is_adrift = np.any(np.linalg.norm(moved, axis=3) > _UNDER_M, axis=1)
         for border in borders:
             is_free = shares < border * (np.minimum(gates / gross**2, _CHECKED_SHARE) + _ROUNDED_SHARE)
             sigmas = np.sqrt(gates / np.where(is_free, np.inf, shares))
             spread = np.einsum("ka,kani,kanj->knij", sigmas**2, moves, moves)
             is_unbounded = (is_free[..., None] & (border * gross_m > _STILL_M)).any(axis=1)
-            levels.append(np.where(is_unbounded, np.inf, np.abs(np.linalg.eigvalsh(spread)[..., -1]) ** 0.5))
+            levels.append(
+                np.where(is_unbounded | is_adrift, np.inf, np.abs(np.linalg.eigvalsh(spread)[..., -1]) ** 0.5)
+            )
         return np.array(levels)
+
+    @cached_property
+    def _unchecked_together(self) -> Floats:
+        """Projects faults along all their axes onto those that leave no residual anywhere."""
+        forces = sparse.vstack([part.forces for part in self._parts], format="csr")
+        taken, axes = np.linalg.eigh(self._between(forces, forces))
+        free = axes[:, 1 - taken < _UNSEEN_SHARE]
+        return free @ free.T
 
     def at(self, variables: Ints, origin: int) -> Floats:
         """The level of each of those variables, in that frame."""
