@@ -169,6 +169,8 @@ class _Sides:
         """With each wall on its better side, if it fits on either."""
         best, rivals = self._linked(values, axles, walls), list[tuple[int, Floats]]()
         for nodes in map(list, walls):
+            if not effort.may_try("mirror images"):
+                break
             other = values.copy()
             other[nodes, : self._dim] = self._mirrored(nodes, values)
             gain = _chi2(best) - _chi2(trial := self._linked(other, axles, walls))

@@ -152,7 +152,8 @@ def _motion(
     placed = group.from_local(motions[:, None], points[some])
     motions = motions[np.sort(np.unique((placed / APART_M).round(), axis=0, return_index=True)[1])]
     costs, is_close = np.full(len(motions), np.inf), np.ones(len(motions), dtype=np.bool_)
-    for _ in range(_STEPS):  # A start that is still on its way to the best is no rival.
+    # A start that is still on its way to the best is no rival. Along the arcs of ranges none comes to rest.
+    for _ in range(_STEPS if are_surveys else 1):
         motions, misfits, information = _descended(group, motions[is_close], seen, residual, _LAST_STEPS)
         before, costs = costs[is_close], robust_costs(misfits, dim)
         placed, best = group.from_local(motions[:, None], points), int(costs.argmin())

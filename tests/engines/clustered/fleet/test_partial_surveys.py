@@ -6,8 +6,9 @@ import pytest
 from driftmap.model.measurements import PosePrior, Survey
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.open_bugs import open_bug
 from tests.verdicts.mines import Mine, go
-from tests.verdicts.told import played
+from tests.verdicts.told import REJECTED, played
 
 PORTAL = np.array([512_345.0, 7_012_345.0, -800.0])
 
@@ -73,6 +74,9 @@ def half_surveyed(seed, false_count):
         (51, 1),
         (77, 1),
         (19, 2),
+        pytest.param(
+            144, 2, marks=open_bug(REJECTED, "any three of five bench marks fit, and no tie is seen")
+        ),
     ],
 )
 def test_true_ones_are_kept_where_only_lone_sightings_hold_some_of_their_tags(seed, false_count):
