@@ -29,12 +29,24 @@ ABREAST = 16  # Vectors that are solved for at a time.
 
 
 class Covariance:
-    def __init__(self, pattern: Pattern, lower: Floats) -> None:
-        self.pattern, self._lower = pattern, lower
+    def __init__(self, pattern: Pattern, lower: Floats, vague: Ints) -> None:
+        """The `vague` triples are barely held, so their variances may be 10¹⁰ times their neighbours'."""
+        self.pattern, self._lower, self._vague = pattern, lower, vague
 
     @cached_property
     def _selected(self) -> Floats:
-        return _selected_inverse(self.pattern, self._lower)
+        """Beside a vague triple the recursion would cancel every digit, so those columns are solved for."""
+        starts, rows = self.pattern.starts, self.pattern.rows
+        out, is_known = np.zeros_like(self._lower), np.zeros(len(starts) - 1, dtype=bool)
+        if len(self._vague):
+            beside = np.flatnonzero(np.isin(rows, self.pattern.column[self._vague]))
+            is_known[starts.searchsorted(beside, side="right") - 1] = True
+        for j in np.flatnonzero(is_known).tolist():
+            x, own = np.eye(3 * len(is_known), 3, -3 * j), slice(*starts[j : j + 2])
+            cholesky.forward(self.pattern, self._lower, x)
+            cholesky.backward(self.pattern, self._lower, x)
+            out[own] = x.reshape(-1, 9)[rows[own]]
+        return _selected_inverse(self.pattern, self._lower, is_known, out)
 
     def times(self, vectors: Floats) -> Floats:
         """Σ times a vector or a matrix, by slot."""
@@ -81,11 +93,13 @@ def _rows_of(matrix: csr_array) -> Sparse:
 
 
 @kernel
-def _selected_inverse(pattern: Pattern, lower: Floats) -> Floats:
+def _selected_inverse(pattern: Pattern, lower: Floats, is_known: Bools, out: Floats) -> Floats:
     """With U = L's column j over its diagonal block: Σ_ij = −Σ_k Σ_ik U_k, from the last column back."""
-    starts, rows, out = pattern.starts, pattern.rows, np.zeros_like(lower)
+    starts, rows = pattern.starts, pattern.rows
     gain = np.empty((len(starts), 9))  # −U.
     for j in range(len(starts) - 2, -1, -1):
+        if is_known[j]:
+            continue
         top, end = starts[j], starts[j + 1]
         inverse = load(lower, top)
         for p in range(top + 1, end):

@@ -10,6 +10,7 @@ The factors' `curve` and `cubic` come in only near the end. A full step leaves p
 moment, where those terms mean nothing, and their forces would throw the next step further still.
 """
 
+from bisect import bisect_left
 from collections import deque
 
 import numpy as np
@@ -18,6 +19,7 @@ from scipy.linalg import qr
 from driftmap.gaussian import cholesky, effort, motion
 from driftmap.gaussian.assembly import Plan, analyse, assemble
 from driftmap.gaussian.covariance import Covariance
+from driftmap.gaussian.factor import NO_ROBOT
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.linearisation import Linearisation, Lineariser
 from driftmap.gaussian.problem import Problem
@@ -92,7 +94,9 @@ class _Search:
         poses = pattern.column.reshape(-1, self.problem.group.dof // 3)[: self.problem.pose_count]
         self.poses = np.flatnonzero((poses[:, 0] >= 0) | (poses[:, -1] >= 0))
         self.lower = np.empty((len(pattern.rows), 9))
-        self.sigma = Covariance(pattern, self.lower)
+        keys, step = self.problem.keys.poses, self.problem.group.dof // 3
+        made_up = np.arange(step * bisect_left(keys, (NO_ROBOT, 0)), step * len(keys))
+        self.sigma = Covariance(pattern, self.lower, made_up)
         self.point: Linearisation  # The lowest so far. Each is megabytes, so no caller keeps an older one.
         self.jacobian: Floats = np.empty(0)
         self.lost = np.empty(0, dtype=bool)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.gaussian.factor import Claim, Factor, Kind, PoseKey
+from driftmap.gaussian.factor import NO_ROBOT, Claim, Factor, Kind, PoseKey
 from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.tables import NOWHERE
@@ -24,7 +24,6 @@ from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 from driftmap.outliers.structure.placement import fitted
 from driftmap.outliers.structure.trilateration import rough_ends
 
-NO_ROBOT = 2**63  # Beyond every id, so that no frame is named after such a pose.
 _FREE = 0.9 * UNKNOWN_SIGMA  # It still counts as a tie, but holds the pose only where nothing else does.
 HELD_RAD = 1.0
 

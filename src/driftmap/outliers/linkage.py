@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.gaussian import effort
-from driftmap.gaussian.factor import MINE, Claim, Kind, PoseKey
+from driftmap.gaussian.factor import MINE, NO_ROBOT, Claim, Kind, PoseKey
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import batches, ints
@@ -21,7 +21,7 @@ from driftmap.gaussian.table import Row, Table
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
-from driftmap.outliers.axles import HELD_RAD, NO_ROBOT, Axle, loose_tie
+from driftmap.outliers.axles import HELD_RAD, Axle, loose_tie
 from driftmap.outliers.gating.chi_squared import MOST_CHI2
 from driftmap.outliers.gating.state import FINAL_STEPS
 from driftmap.outliers.selection import Selection

@@ -9,9 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.factor import NO_ROBOT, Claim, Kind
 from driftmap.gaussian.table import Table
-from driftmap.outliers.axles import NO_ROBOT
 from driftmap.outliers.extending import extended, solved_again
 from driftmap.outliers.selection import Selection
 

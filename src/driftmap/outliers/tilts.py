@@ -10,14 +10,13 @@ from dataclasses import replace
 import numpy as np
 
 from driftmap.gaussian import regular
-from driftmap.gaussian.factor import Claim, Factor, Kind
+from driftmap.gaussian.factor import NO_ROBOT, Claim, Factor, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry.group import times
 from driftmap.geometry.vertical import level_axes, tilt_of, tilt_residual
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers.axles import NO_ROBOT
 from driftmap.outliers.extending import extended, solved_again
 from driftmap.outliers.inliers import IN, REJECTED, WAITING
 from driftmap.outliers.selection import Selection

@@ -136,3 +136,21 @@ def test_closing_hinges_adds_no_hold_on_a_map_that_is_loosely_placed(sigma_m):
     first[0].sigma = [sigma_m] * 3 + [0.01] * 3
     found = Table({0: first, 1: passing(1, [0] * 6, tags)}).rest().snapshot(0).landmarks
     assert np.einsum("nii->ni", found.covariances).min() >= sigma_m**2
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_chain_that_swings_between_two_surveys_tightens_neither(seed):
+    """Two paths in space share one tag, and each has one surveyed tag."""
+    rng, turned = (
+        np.random.default_rng(seed),
+        GROUPS[3].log(np.array([40, 0, 0, 0, 0, np.sin(0.8), np.cos(0.8)])),
+    )
+    tags = {n: rng.normal(x, 0.5) for n, x in enumerate(([1, 2, 1], [40, 2, 1], [37, 38, 1]))}
+    surveys = [Survey(seq=0, t=0.0, landmark=n, value=tags[n].tolist(), sigma=[0.01] * 3) for n in (0, 2)]
+    logs = {
+        0: renumbered([*surveys, *passing(seed, [0] * 6, {n: tags[n] for n in (0, 1)})]),
+        1: passing(seed + 10, turned, {n: tags[n] for n in (1, 2)}),
+    }
+    landmarks = Table(logs).rest().snapshot(0).landmarks
+    variances = np.linalg.eigvalsh(landmarks.covariances[np.isin(landmarks.ids, (0, 2))])
+    assert variances == pytest.approx(1.05**2 * 1e-4, rel=0.01)
