@@ -8,4 +8,6 @@
 
 **Fix.** None yet.
 
+**Fix.** A day also counts as over if the `--from` folder has its last measurement.
+
 **Test.** `test_folders_in_turn_lose_no_shift_if_days_are_cut_short`.

@@ -8,4 +8,6 @@
 
 **Fix.** None yet.
 
+**Fix.** An earlier log is allowed for whichever release began the day. Only times that an older release dated later are left alone, since it may have skipped no wait.
+
 **Test.** `test_a_late_log_moves_no_stamps_after_an_upgrade`.

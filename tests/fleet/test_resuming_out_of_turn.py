@@ -7,12 +7,12 @@ import shutil
 from driftmap.model.errors import InputError
 from tests.fleet.days import begin, drive, record, stored, work
 from tests.fleet.test_surveyors_and_clocks import UNIX_S, first_stamp
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 UP = {"finished": False, "settle_s": None}
 
 
-@open_bug_with_control("it lacks Wednesday", "a day that is half fed always resumes")
+@with_control
 def test_folders_in_turn_lose_no_shift_if_days_are_cut_short(tmp_path, trigger):
     a, b, day = tmp_path / "a", tmp_path / "b", record(tmp_path / "day", {0: drive(2)})
     work(a, record(tmp_path / "monday", {0: drive(1)}))
@@ -24,7 +24,7 @@ def test_folders_in_turn_lose_no_shift_if_days_are_cut_short(tmp_path, trigger):
         assert len(stored(b, 0)) == len(stored(a, 0)), "it lacks Wednesday"
 
 
-@open_bug_with_control("the stamps have moved", "an older release's times are not compared")
+@with_control
 def test_a_late_log_moves_no_stamps_after_an_upgrade(tmp_path, trigger):
     day, out = record(tmp_path / "day", {0: drive(1, 20, start_s=UNIX_S)}), tmp_path / "out"
     work(out, day, **UP)

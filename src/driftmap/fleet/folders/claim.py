@@ -24,7 +24,7 @@ from driftmap.fleet.folders.inputs import (
 )
 from driftmap.fleet.folders.ledger import Entries, least_entries_in
 from driftmap.fleet.folders.manifest import Manifest, RefilledError, RemadeError, kept_source, shifts_before
-from driftmap.fleet.folders.shifts import FurtherShift, today
+from driftmap.fleet.folders.shifts import FurtherShift, earlier_seqs, today
 from driftmap.fleet.folders.succession import Succession
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.roll import SEATS
@@ -165,9 +165,8 @@ class Claim:
                 given = run.as_fed(plan, lambda day: FurtherShift(day, kept.earlier, folder, False))
                 if not (is_same_day(today(given), kept.today) and has_fed(given, folder)):
                     return None
-            rests = (kept.measurements(robot, marked_in(folder.disk(robot)) + 1) for robot in kept.robots)
-            is_over = not any(next(rest, None) for rest in rests)  # So a new shift may be meant.
-            if is_over and not self._in_place and _has_gone_on(RunFolder(Path(plan.after)), kept):
+            before = RunFolder(Path(plan.after))
+            if not self._in_place and _has_gone_on(before, kept) and _is_over(folder, kept, before):
                 raise InputError(
                     f"{plan.after} has measurements that came after {folder.path} began from it. To go on "
                     f"with those, change --out or add --overwrite; to do without, give --from {folder.path}"
@@ -289,6 +288,20 @@ def engine_in(path: Path) -> str | None:
 
 def _is_gone(name: str | None) -> bool:
     return name is not None and name not in scenario_names() and not Path(name).exists()
+
+
+def _is_over(folder: RunFolder, shift: FurtherShift, other: RunFolder) -> bool:
+    """Whether nothing of that shift is left to feed, or the other folder's fleet has followed it."""
+    has_rest = False
+    for robot in shift.robots:
+        last = marked_in(folder.disk(robot))
+        has_rest |= next(shift.measurements(robot, last + 1), None) is not None
+        if last >= earlier_seqs(shift, robot):
+            with contextlib.suppress(InputError, OSError):
+                here, there = (next(read_log(each.disk(robot), last), None) for each in (folder, other))
+                if here and here == there:
+                    return True
+    return not has_rest
 
 
 def _has_gone_on(before: RunFolder, shift: FurtherShift) -> bool:

@@ -141,9 +141,10 @@ class Manifest:
     def as_fed(self, plan: Plan, whole: Callable[[Source], Source] = lambda day: day) -> Source:
         """That input, read as the run's release did if the logs show how. `whole` adds the shifts before."""
         source = whole(day := (plan := self.as_begun(plan)).open())
-        if isinstance(day, Recording) and not self.is_older:
+        if isinstance(day, Recording):
             by_s = fed_later_s(source, self._folder)
-            if len(by_s) == 1 and any(by_s):  # Its earliest log has been added or taken out since.
+            # Its earliest log has been added or taken out since. An older release may have skipped no wait.
+            if len(by_s) == 1 and any(by_s) and not (self.is_older and min(by_s) > 0):
                 source = whole(day.delayed(*by_s))
         if not (self.is_older and isinstance(today(source), DataSet)) or has_fed(source, self._folder):
             return source
