@@ -159,10 +159,6 @@ def _motion(
         placed, best = group.from_local(motions[:, None], points), int(costs.argmin())
         is_close = costs < costs[best] + gate(group.dof, RIVAL_ALARM)
         is_rival = is_close & (np.linalg.norm(placed - placed[best], axis=2).max(axis=1) > APART_M)
-        if are_surveys:  # A placing nearby that only blames another survey is for `rivals` to try and cover.
-            turns = group.difference(motions[best], motions)[:, dim:]
-            is_far = np.linalg.norm(turns, axis=1) > _LONGEST_TURN_RAD
-            is_rival &= is_far | (misfits[:, misfits[best] < gate(dim)] < gate(dim)).all(axis=1)
         if np.allclose(costs[is_rival], before[is_rival], rtol=_AT_REST):
             break
     agreeing = np.flatnonzero(misfits[best] < gate(dim))
