@@ -60,14 +60,14 @@ def main() -> None:
             time.sleep(max(began_s + end_s - time.monotonic(), 0))
             now = Counter(s=time.monotonic(), cpu=cpu_s(processes["robots"]))
             spent, before = now - before, now
+            for some in processes.values():
+                confine(some, cores[: options.cores] if FROM_S <= end_s < UNTIL_S else cores)
             said = [*filter(None, pool.map(status_of, urls))]
             behind = np.percentile([x.backlog_s for x in said], [50, 100])
             names = "sums", "raw_records", "terms_on_their_way"
             counts = (np.mean([x.engine.get(name, 0) for x in said]) for name in names)
             figures = end_s, 1e3 * spent["cpu"] / spent["s"] / len(urls), len(urls) - len(said)
             print(" | ".join(f"{x:.0f}" for x in (*figures, *behind, *counts)), flush=True)
-            for some in processes.values():
-                confine(some, cores[: options.cores] if FROM_S <= end_s < UNTIL_S else cores)
             maps.append(pool.submit(map_wait_s, urls[row % len(urls)]))
         print("a map that was asked for after each row took, in s:", *(x.result() for x in maps))
 

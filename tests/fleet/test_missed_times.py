@@ -16,9 +16,9 @@ class LateError(Exception):
     pass
 
 
-def late(reason):
-    """The only mark that is not strict, since a real time depends on the machine."""
-    return pytest.mark.xfail(reason=reason, raises=LateError, strict=False)
+def late(reason, on_any_machine=False):
+    """It is strict only if the links alone take too long, since other times depend on the machine."""
+    return pytest.mark.xfail(reason=reason, raises=LateError, strict=on_any_machine)
 
 
 def require_in_time(out, cores, *arguments):
@@ -36,7 +36,7 @@ def require_in_time(out, cores, *arguments):
     ("case", "seed"),
     [
         pytest.param("halves", 9203, marks=late("the tightest cut needs 24 s for what crosses it")),
-        pytest.param("20-fragments", 9109, marks=late("the tightest cut needs over 30 s")),
+        pytest.param("20-fragments", 9109, marks=late("the tightest cut needs over 30 s", on_any_machine=True)),
     ],
 )
 def test_400_robots_settle_in_time_after_a_split(tmp_path, case, seed):
