@@ -12,7 +12,7 @@ from aiohttp.test_utils import RawTestServer
 
 from driftmap.robot.api import connections
 from driftmap.robot.queries import JointQuery, PosesQuery
-from driftmap.robot.worker import BackThreads, Worker
+from driftmap.robot.worker import BackThread, Worker
 from tests.robot.test_connections import ask, is_answered_whole
 from tests.robot.test_front import started
 from tests.robot.toy import body, drive
@@ -36,7 +36,7 @@ def test_a_small_query_overtakes_large_ones_that_give_few_poses(kind):
         return answer(small, inbox)
 
     async def ask_at_once():
-        worker = Worker(robot.front, robot.back, BackThreads.start(0), clock)
+        worker = Worker(robot.front, robot.back, BackThread(), clock)
         asked = asyncio.gather(*map(worker.ask, [*LARGE[kind], small]))
         running = asyncio.create_task(worker.run(lambda: None))
         await asyncio.wait([asked, running], return_when=asyncio.FIRST_COMPLETED)

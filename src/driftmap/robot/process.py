@@ -28,12 +28,10 @@ from driftmap.robot.heap import tune_memory
 from driftmap.robot.settings import Address, Listening, Settings
 from driftmap.robot.sqlite_disk import SqliteDisk
 from driftmap.robot.turns import TurnTakingSelector
-from driftmap.robot.worker import BackThreads, Worker
+from driftmap.robot.worker import BackThread, Worker
 from driftmap.system.clock import Clock
 
 UDP_BUFFER_BYTES = 2**20
-# In a crowd the engine gives way to acknowledgements and the exchange: a late feed looks like a pause.
-ENGINE_NICENESS = 8
 LOOK_UP_S = 10.0  # A peer that is given by name may come back at another address.
 # A robot whose engine has failed starts again from its disk after this long. The wait doubles each time.
 FIRST_REVIVAL_S, LAST_REVIVAL_S = 5.0, 600.0
@@ -120,10 +118,7 @@ class _Process:
             raise self._failure
 
     async def _live(self, http_port: int, opened: ExitStack) -> NoReturn:
-        settings, threads = (
-            self._settings,
-            BackThreads.start(ENGINE_NICENESS if self._settings.crowded else 0),
-        )
+        settings, thread = self._settings, BackThread()
         udp = opened.enter_context(_bound(socket.SOCK_DGRAM, settings.host, settings.udp_port))
         udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, UDP_BUFFER_BYTES)
         peers = None
@@ -132,18 +127,18 @@ class _Process:
             opened.callback(asyncio.create_task(_follow(settings.peers, peers, udp)).cancel)
         else:
             udp.connect(_resolved(settings.relay, udp))
-        factory = await threads.usual.run(partial(engine_named, settings.engine))
+        factory = await thread.run(partial(engine_named, settings.engine))
         of_life = opened.enter_context(ExitStack())
         listening = Listening(_url(settings.host, http_port), http_port, udp.getsockname()[1])
         while True:  # An archive is only a cache, so damage to it ends a life but not the process.
             with suppress(DamagedArchiveError, _Revival):
-                await self._live_once(threads, factory, udp, peers, listening, of_life)
+                await self._live_once(thread, factory, udp, peers, listening, of_life)
             self._gate.calls = None
             of_life.close()
 
     async def _live_once(
         self,
-        threads: BackThreads,
+        thread: BackThread,
         factory: EngineFactory,
         udp: socket.socket,
         peers: Mapping[int, Address] | None,
@@ -151,10 +146,10 @@ class _Process:
         opened: ExitStack,
     ) -> NoReturn:
         robot, life, key = self._settings.robot, secrets.randbits(32), self._settings.fleet_key.encode()
-        disk = await threads.usual.run(partial(SqliteDisk, Path(self._settings.folder), robot))
+        disk = await thread.run(partial(SqliteDisk, Path(self._settings.folder), robot))
         manner = self._settings.shared_channel, self._settings.is_relay, self._failures
         try:
-            front, back = await threads.usual.run(
+            front, back = await thread.run(
                 lambda: boot(robot, life, disk, factory, key, self._clock.steady_s, *manner)
             )
         except DamagedArchiveError:
@@ -163,7 +158,7 @@ class _Process:
         # Not sooner: a robot that is stopped while it boots must not close the disk under its other thread.
         opened.callback(disk.close)
 
-        worker = Worker(front, back, threads, self._clock)
+        worker = Worker(front, back, thread, self._clock)
         opened.callback(worker.disk.close)
         calls = self._gate.calls = Calls(front, worker, udp, peers, self._clock, self._settings.datum)
         opened.enter_context(closing(calls.radio))

@@ -2,8 +2,6 @@
 
 import asyncio
 import math
-import os
-import sys
 import threading
 import time
 from collections.abc import Callable
@@ -11,7 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from queue import Empty, SimpleQueue
-from typing import Any, NamedTuple, NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 from driftmap.exchange import DamagedArchiveError
 from driftmap.robot.back import Back
@@ -31,7 +29,6 @@ TRIM_AFTER_S = 3.0  # With no large job, so that solves in quick succession reus
 TRIM_AT_LATEST_S = 15.0  # A robot that never rests must still give back the holes in its heap.
 DISK_PATIENCE_S = 0.02  # A step that waits no longer for the disk is not held up by a query.
 _LOOK_AGAIN_S = 0.02
-STARVED_S = 2.0  # After a step this long, the engine no longer gives way, or it would hardly get a core.
 
 T = TypeVar("T")
 
@@ -43,21 +40,22 @@ async def caught_up(front: Front, clock: Clock, of_whole_map: bool = False) -> N
 
 
 class BackThread:
-    """Runs one job at a time. It is a daemon, unlike an executor's, so a long solve can't delay an exit."""
+    """Runs one job at a time. It is a daemon, unlike an executor's, so a long solve can't delay an exit.
 
-    def __init__(self, niceness: int) -> None:
+    It is no nicer than the event loop. On full cores its job would be stranded while all wait for it.
+    """
+
+    def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._jobs: SimpleQueue[tuple[Callable[[], Any], asyncio.Future[Any]]] = SimpleQueue()
-        threading.Thread(target=self._work, args=(niceness,), name="back", daemon=True).start()
+        threading.Thread(target=self._work, name="back", daemon=True).start()
 
     def run(self, job: Callable[[], T]) -> "asyncio.Future[T]":
         done = self._loop.create_future()
         self._jobs.put((job, done))
         return done
 
-    def _work(self, niceness: int) -> NoReturn:
-        if sys.platform == "linux":  # Elsewhere it would apply to the whole process.
-            os.nice(niceness)
+    def _work(self) -> NoReturn:
         trim_s = latest_trim_s = math.inf
         while True:
             if (wait_s := trim_s - time.monotonic()) <= 0:
@@ -87,18 +85,6 @@ class BackThread:
             self._loop.call_soon_threadsafe(lambda: done.cancelled() or finish())
 
 
-class BackThreads(NamedTuple):
-    """A thread can't take its niceness back, so there are two. They never work at once."""
-
-    usual: BackThread
-    prompt: BackThread  # For the steps that other robots are waiting for, and for an engine that is starved.
-
-    @classmethod
-    def start(cls, niceness: int) -> "BackThreads":
-        usual = BackThread(niceness)
-        return cls(usual, BackThread(0) if niceness else usual)
-
-
 @dataclass
 class _Waiting:
     reply: "asyncio.Future[Answer | Refusal]"
@@ -113,8 +99,8 @@ class Worker:
     Likewise the oldest query goes first, and then the smallest ones get as much time as it took.
     """
 
-    def __init__(self, front: Front, back: Back, threads: BackThreads, clock: Clock) -> None:
-        self._front, self._back, self._threads, self._clock = front, back, threads, clock
+    def __init__(self, front: Front, back: Back, thread: BackThread, clock: Clock) -> None:
+        self._front, self._back, self._thread, self._clock = front, back, thread, clock
         self._loop = asyncio.get_running_loop()
         self.disk, self.loans = DiskThreads(), Loans()
         self._waiting: dict[Query, _Waiting] = {}
@@ -125,7 +111,6 @@ class Worker:
         self._nap_until_s = math.inf
         self._queries_until_s = self._smallest_until_s = -math.inf
         self._failure: Exception | None = None
-        self._step_s = 0.0  # How long the last one took.
         self._stepped, self._stirred = asyncio.Event(), asyncio.Event()
         self.busy_s = {"step": 0.0, "query": 0.0}
         self.jobs = {"step": 0, "query": 0}
@@ -223,17 +208,11 @@ class Worker:
         if timer is not None:
             timer.cancel()
 
-    @property
-    def _thread(self) -> BackThread:
-        is_starved = max(self._step_s, self._front.exchange.post_delay_s) > STARVED_S
-        return self._threads.prompt if is_starved and self._front.exchange.measuring else self._threads.usual
-
     async def _step(self, now_s: float) -> None:
-        thread = self._threads.prompt if self._front.is_awaited(now_s) else self._thread
         inbox = self._front.take_inbox(now_s)
         self._note_handover()
-        draft = await thread.run(partial(self._back.think, inbox, now_s))
-        took_s = self._step_s = self._account("step", now_s)
+        draft = await self._thread.run(partial(self._back.think, inbox, now_s))
+        took_s = self._account("step", now_s)
         is_written = not draft.writes or await self._on_disk(partial(self._back.write, draft))
         outcome = self._back.conclude(draft, is_written)
         if self._failure is None and self._front.must_prepare(outcome):
