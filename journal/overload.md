@@ -5,6 +5,8 @@ like a pause, and a paused robot does more work (`catching-up.md`). The feed mus
 
 ## Niceness
 
+**The engine's own niceness has been [taken out](bugs/bug-overload-feeds-itself.md).** This section, and the script that it names, are as of b786befa.
+
 In a crowd a robot's main thread runs at niceness 7 and its engine's at 15; relays and feeders stay at 0.
 `benchmarks/overload.py` puts 24 robots on 2 cores, with engines that want 130% of them. One run each, on a machine
 with other work, so the tails are noisy:
