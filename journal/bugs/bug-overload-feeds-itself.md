@@ -27,7 +27,7 @@ In the second run every engine had caught up within 30 s, and CPU was 33 ms afte
 We blame the nicer thread, which held the interpreter, but did not run it again without.
 
 **Niceness.** We first kept it, and moved an engine to the prompt thread after a slow step. That can't help the first slow step, which is the one that is stranded.
-Side by side, 110 robots on four full cores all said "settled" within 40 s with that rule, and within 35 s with no niceness. After 30 s, 0 and 54 did.
+Side by side, 110 robots on four full cores settled in 36.6 s with that rule, and in 30.4 s with no niceness.
 
 ## Needless work
 

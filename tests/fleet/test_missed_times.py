@@ -36,7 +36,9 @@ def require_in_time(out, cores, *arguments):
     ("case", "seed"),
     [
         pytest.param("halves", 9203, marks=late("the tightest cut needs 24 s for what crosses it")),
-        pytest.param("20-fragments", 9109, marks=late("the tightest cut needs over 30 s", on_any_machine=True)),
+        pytest.param(
+            "20-fragments", 9109, marks=late("the tightest cut needs over 30 s", on_any_machine=True)
+        ),
     ],
 )
 def test_400_robots_settle_in_time_after_a_split(tmp_path, case, seed):
