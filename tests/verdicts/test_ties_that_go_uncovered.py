@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, cruise, go
 from tests.verdicts.told import MISSED, played
 
@@ -21,7 +21,7 @@ def partly_surveyed(seed, bend, false_by_m):
     return mine
 
 
-@open_bug_with_control(MISSED, "no proposer tries the placing that blames the other survey")
+@with_control
 def test_a_false_height_that_ties_with_a_true_one_is_covered(trigger):
     played(partly_surveyed(14, 0.04, 8 * trigger)).require_covered()
 
