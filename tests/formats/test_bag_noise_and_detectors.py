@@ -55,6 +55,26 @@ def test_odometry_that_jitters_is_read_with_the_noise_that_it_shows(seed, jitter
     assert 0.6 < errors.std(axis=0).max() < 1.3
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_so_is_jitter_that_lasts_a_while_and_is_in_the_heading_too(seed, tmp_path):
+    def shaken(each):
+        x, y, yaw = rng.normal(0, [0.1, 0.1, 0.02]) * (6 < each.t < 12)
+        return each.but(value=SPACE.compose(each.value, pose(x, y, yaw=yaw)))
+
+    rng, exact = np.random.default_rng(seed), [x for x in Drive(seed, 20).messages() if x.variances]
+    true, rough = read(tmp_path / "a", exact, Odometry), read(tmp_path / "b", [*map(shaken, exact)], Odometry)
+    assert (
+        max(abs(np.subtract(a.value, b.value) / b.sigma).max() for a, b in zip(true, rough, strict=True)) < 4
+    )
+    assert rough[0].sigma == true[0].sigma
+
+
+def test_uneven_stamps_are_no_jitter(tmp_path):
+    rng = np.random.default_rng(0)
+    messages = [x.but(stamp_off_s=rng.uniform(-0.02, 0.02)) for x in Drive(0).messages() if x.variances]
+    assert max(step.sigma[0] for step in read(tmp_path / "bag", messages, Odometry)) < 0.01
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_two_publishers_do_not_pass_for_jitter(seed, tmp_path):
     rng, drive, messages = np.random.default_rng(seed), Drive(seed), []
@@ -69,12 +89,13 @@ def test_two_publishers_do_not_pass_for_jitter(seed, tmp_path):
 def test_a_detection_that_a_timer_broadcasts_again_counts_once(seed, tmp_path):
     """The node sends each tag's last pose with a new stamp, even once the tag is out of view."""
     drive, again = Drive(seed), []
-    messages = drive.messages()
+    messages = [x.but(value=pose(1, 0, 5)) if is_tag(x) and x.t < 0.2 else x for x in drive.messages()]
     for t in drive.times(10, 0.05):
         again += {x.child: x.but(t=t) for x in messages if is_tag(x) and x.t < t}.values()
     found_m = misses_m(drive, write_bag(tmp_path / "bag", messages + again))
     assert found_m.max() < 0.05
-    assert 0 <= sum(map(is_tag, messages)) - len(found_m) <= 2  # A lone one moves as the sensor does.
+    sure = [x for x in messages if is_tag(x) and x.t > 0.2]  # The very first may be from before the bag.
+    assert 0 <= len(sure) - len(found_m) <= 2  # A lone one moves as the sensor does.
 
 
 @pytest.mark.parametrize("seed", range(3))

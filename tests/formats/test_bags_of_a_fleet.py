@@ -31,6 +31,12 @@ def test_a_reset_of_the_heading_alone_is_a_break_and_a_turn_to_zero_is_not(yaw, 
     assert len(read(tmp_path / "bag", moves, Start)) == 1 + is_reset
 
 
+def test_nor_is_a_spin_through_zero_of_which_some_messages_are_lost(tmp_path):
+    times = (t for t in Drive(0).times(20) if not 3.6 < t < 3.99)
+    moves = [Message("/tf", t, "odom", "base_link", pose(yaw=0.8 * (t - 4))) for t in times]
+    assert len(read(tmp_path / "bag", moves, Start)) == 1
+
+
 def test_a_list_in_the_fixed_frame_goes_by_the_odometry_on_tf(tmp_path):
     drive, apart = Drive(0), pose(1.2, -0.8, yaw=0.1)
 
@@ -57,7 +63,8 @@ def test_a_detectors_clock_that_is_wrong_for_a_while_is_refused(off_s, span_s, t
 
 
 @pytest.mark.parametrize(
-    "late_s", [lambda t: max(5 - t, 0.03), lambda t: 0.03 + t / 3, lambda t: 0.9 + t / 40]
+    "late_s",
+    [lambda t: max(5 - t, 0.03), lambda t: 0.03 + t / 3, lambda t: 0.9 + t / 40, lambda t: min(t / 2, 1.5)],
 )
 def test_but_a_detector_that_stalls_or_falls_behind_is_read(late_s, tmp_path):
     drive = Drive(0)

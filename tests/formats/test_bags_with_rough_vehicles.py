@@ -9,10 +9,10 @@ from driftmap.formats import open_source
 from driftmap.model.measurements import Odometry
 from tests.formats.bag_writer import SPACE, Drive, Message, pose, write_bag
 from tests.formats.test_bag_mounts_and_copies import misses_m
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("sightings are misplaced", "only a steady lag shows a wrong clock")
+@with_control
 def test_a_fast_clock_shows_behind_an_uneven_latency(trigger, tmp_path):
     drive = Drive(3)
     messages = [
@@ -25,7 +25,7 @@ def test_a_fast_clock_shows_behind_an_uneven_latency(trigger, tmp_path):
         assert misses_m(drive, write_bag(tmp_path / "bag", messages)).max() < 0.05, "sightings are misplaced"
 
 
-@open_bug_with_control("steps count twice", "drift between two cameras' looks passes for two vehicles")
+@with_control
 def test_two_recorders_on_one_vehicle_with_long_wheels(trigger, tmp_path):
     drive, bags = Drive(4, seconds=20), []
     scale = np.where(np.arange(7) < 2, 1 + 0.05 * trigger, 1)

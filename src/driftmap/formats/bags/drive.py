@@ -11,10 +11,12 @@ from driftmap.formats.bags.namespaces import of_one_robot
 from driftmap.formats.bags.odometry import Stretch, find_odometry, stretches_of
 from driftmap.formats.bags.settings import SPACE, Note, Settings
 from driftmap.formats.bags.sightings import (
+    UNDRIFTED_S,
     Seen,
     each_once,
     own_detections,
     require_one_numbering,
+    require_true_stamps,
     sightings_of,
 )
 from driftmap.formats.bags.variances import is_variance, scatter_m
@@ -22,7 +24,6 @@ from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
 _LEAST_SIGMA_M = 0.02  # A camera repeats some of its error, which no scatter shows.
-_UNDRIFTED_S = 10.0  # Over longer, the odometry's drift may pass for a move of the sensor.
 _Z_DOWN, _OPTICAL = np.array([0, 0, 0, 1.0, 0, 0, 0]), np.array([0, 0, 0, -0.5, 0.5, -0.5, 0.5])
 # By a word in its name, a frame's pose in one whose x is ahead and whose z is up.
 _AXES = {"ned": _Z_DOWN, "frd": _Z_DOWN, "optical": _OPTICAL}
@@ -98,7 +99,7 @@ def _has_moved(as_corrected: list[Seen], as_moved: list[Seen], frame: str) -> bo
     for pair in pairs:
         apart_m = np.linalg.norm(pair[0].points - pair[1].points, axis=1)
         they_differ |= apart_m.max() > _LEAST_SIGMA_M
-        across = np.diff(apart_m > 1e-9) & (np.diff(pair[0].rows[:, TIME]) <= _UNDRIFTED_S)
+        across = np.diff(apart_m > 1e-9) & (np.diff(pair[0].rows[:, TIME]) <= UNDRIFTED_S)
         jumps_m.append([np.linalg.norm(np.diff(seen.points, axis=0)[across], axis=1) for seen in pair])
     if not they_differ:
         return False
@@ -138,6 +139,9 @@ def drive_of(contents: Contents, settings: Settings, note: Note) -> Drive:
         ]
         if _has_moved(sightings, as_moved, frame):
             body, sightings = moved, as_moved
+    require_true_stamps(
+        detections, stretches, lambda x: sightings_of(x, body, stretches, settings, lambda _: None)
+    )
     require_one_numbering(sightings, detections, stretches)
     sightings = each_once(sightings, body)
     if detections and not sightings:

@@ -7,10 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.formats.bags.frames import is_called
+from driftmap.formats.bags.jitter import step_errors
 from driftmap.formats.bags.messages import ORDER, POSE, POSITION, TIME, VARIANCES, Contents, Stream
-from driftmap.formats.bags.settings import Note, Settings
+from driftmap.formats.bags.settings import SPACE, Note, Settings
 from driftmap.formats.bags.tracks import Track, by_time, is_pose, longest_silence_s
-from driftmap.formats.bags.variances import MOST_VARIANCE, is_variance, scatter_m
+from driftmap.formats.bags.variances import MOST_VARIANCE, is_variance
 from driftmap.formats.timeline import CLOCK_JUMP_S
 from driftmap.model.arrays import Bools, Floats
 from driftmap.model.errors import InputError
@@ -150,18 +151,23 @@ def _resets(rows: Floats) -> Bools:
     slack_m = np.linalg.norm(moves[:-1], axis=1) + _USUAL_DRIFT[0]
     is_at_zero = np.linalg.norm(moves[1:], axis=1) > _LEAP * (np.linalg.norm(positions[1:], axis=1) + slack_m)
     # In plan, since a base keeps its height over the floor.
-    expected = moves[:-1, :2] * (gaps_s[1:] / np.maximum(gaps_s[:-1], gaps_s.mean()))[:, None]
+    longer = gaps_s[1:] / np.maximum(gaps_s[:-1], gaps_s.mean())  # Than the interval before.
+    expected = moves[:-1, :2] * longer[:, None]
     too_far_m = (np.hypot(*positions[1:, :2].T) - np.hypot(*expected.T)).clip(0)
     leaps_m = np.hypot(*(moves[1:, :2] - expected).T) - _HARDEST_BRAKING_M_S2 * gaps_s[1:] ** 2 / 2
     is_near = too_far_m < slack_m  # As at a dock, where only the heading may leap.
-    return np.asarray(is_at_zero | (leaps_m > _LEAP * (too_far_m + slack_m)) | is_near & _turns_to_zero(rows))
+    return np.asarray(
+        is_at_zero | (leaps_m > _LEAP * (too_far_m + slack_m)) | is_near & _turns_to_zero(rows, longer)
+    )
 
 
-def _turns_to_zero(rows: Floats) -> Bools:
+def _turns_to_zero(rows: Floats, longer: Floats) -> Bools:
     x, y, z, w = rows[:, POSE][:, 3:].T
     aheads = (w**2 + x**2 - y**2 - z**2) + 2j * (w * z + x * y)
     turns = np.abs(np.angle(aheads * np.append(aheads[:1], aheads[:-1]).conj()))
-    return np.asarray(turns[1:] > _LEAP * (np.abs(np.angle(aheads[1:])) + turns[:-1] + _USUAL_DRIFT[1]))
+    return np.asarray(
+        turns[1:] > _LEAP * (np.abs(np.angle(aheads[1:])) + turns[:-1] * longer.clip(1) + _USUAL_DRIFT[1])
+    )
 
 
 def _require_one_publisher(rows: Floats) -> None:
@@ -181,17 +187,12 @@ def _is_unsure(rows: Floats) -> Bools:
     return np.asarray((rows[:, VARIANCES] >= MOST_VARIANCE).all(axis=1))
 
 
-def _drift_by_jitter_m(rows: Floats, settings: Settings) -> float:
-    """What gives a step the error of two positions, if each has its own. Zero if the usual drift does."""
-    if len(rows) <= 4 * _LEAP:
-        return 0.0
-    moves, gaps_s = np.diff(rows[:, POSITION], axis=0), np.diff(rows[:, TIME])[:, None]
-    asides = (moves[:-1] * gaps_s[1:] - moves[1:] * gaps_s[:-1]) / (gaps_s[1:] + gaps_s[:-1])
-    if np.median(np.vecdot(asides[1:], asides[:-1])) >= 0:  # A real bend lasts, and jitter changes sides.
-        return 0.0
-    step_s = max(float(np.median(gaps_s)), 1 / settings.poses_per_s)
-    drift_m = float(scatter_m(asides) * np.sqrt(2 / 1.5 / step_s))  # An aside has 1.5 times its variance.
-    return drift_m if drift_m > _USUAL_DRIFT[0] else 0.0
+def _drifts_by_jitter(path: Track, settings: Settings) -> Floats:
+    gaps_s = np.diff(path.times_s)
+    root_s = np.sqrt(max(np.median(gaps_s), 1 / settings.poses_per_s))
+    moves = np.diff(path.poses[:, :3], axis=0), SPACE.difference(path.poses[:-1], path.poses[1:])[:, 3:]
+    errors = [step_errors(x, gaps_s, usual * root_s) for x, usual in zip(moves, _USUAL_DRIFT, strict=True)]
+    return np.repeat(errors, 3, axis=0).T / root_s
 
 
 def _drifts(rows: Floats, largest: Floats, settings: Settings) -> tuple[Floats, Bools]:
@@ -202,6 +203,6 @@ def _drifts(rows: Floats, largest: Floats, settings: Settings) -> tuple[Floats, 
     is_stated = is_variance(variances := rows[:, VARIANCES])
     drifts = np.sqrt(np.where(is_stated, variances, largest) * _ERROR_LASTS_S)
     drifts = np.where(is_stated, drifts, np.maximum(drifts, np.repeat(_USUAL_DRIFT, 3)))
-    shown = np.repeat([_drift_by_jitter_m(rows, settings), 0.0], 3)
+    shown = _drifts_by_jitter(Track.of(rows), settings)
     drifts, is_stated = np.maximum(drifts, shown), is_stated & (drifts >= shown)
     return np.where(np.isnan(given := settings.drift()), drifts, given), is_stated

@@ -1,7 +1,7 @@
 """The detections that the robot's own sensors made, each once, placed in the odometry's frame."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import combinations
 from typing import NamedTuple
 
@@ -19,6 +19,7 @@ from driftmap.model.errors import InputError
 _SAME_POINT_M = 1e-3  # Transforms round by less, and two cameras differ by more.
 _SAME_DIGITS_M = 1e-5  # No two pictures agree so well.
 _SAME_TAG_M, _MOST_DRIFT = 1.0, 0.1  # Two detectors differ by less than that, and this share of the way.
+UNDRIFTED_S = 10.0  # Over longer, the odometry's drift may pass for a move of a tag.
 _MOST_LATENCY_S = 1.0  # From a picture to its detection.
 
 
@@ -59,14 +60,12 @@ def sightings_of(
     periods = dict.fromkeys(stretch.period for stretch in stretches)
     for sensor in {stream.parent for stream in detections}:
         rows = np.vstack([rows for stream, rows in detections.items() if stream.parent == sensor])
-        rows = rows[rows[:, ORDER].argsort()]
-        lags_s = np.concatenate([_lags_s(period.among(rows), period) for period in periods])
-        _require_one_clock(lags_s[~np.isnan(lags_s)], rows[~np.isnan(lags_s), LOGGED])
+        _require_one_clock(_lags_in(rows, periods))
     for stream, rows in _merged(detections):
         is_placed = np.isfinite(rows[:, POSITION]).all(axis=1) & rows[:, POSITION].any(axis=1)
         if not is_placed.all():
             note("detections with no position, as from a camera that is not calibrated, are left out")
-        stale = _sent_again(detections, stream)
+        stale = _sent_again(detections, stream, stretches[0].period.odometry[0, LOGGED])
         in_period = {period: _on_the_clock(rows[is_placed], period) for period in periods}
         for number, (period, path, *_) in enumerate(stretches):
             seen = in_period[period]
@@ -99,11 +98,15 @@ def sightings_of(
                 yield Seen(stream, number, seen[is_kept], points[is_kept], from_base[is_kept])
 
 
-def _sent_again(detections: Mapping[Stream, Floats], like: Stream) -> Floats:
+def _sent_again(detections: Mapping[Stream, Floats], like: Stream, began_s: float) -> list[float]:
     """The orders of that sensor's messages in which a timer only gave the tag's last pose a new stamp."""
-    lists = (rows for x, rows in detections.items() if (x.parent, x.tags) == (like.parent, like.tags))
-    timed = map(by_time, lists)
-    return np.concatenate([rows[1:, ORDER][~np.diff(rows[:, POSE], axis=0).any(axis=1)] for rows in timed])
+    stale = []
+    for stream in (x for x in detections if (x.parent, x.tags) == (like.parent, like.tags)):
+        rows = by_time(detections[stream])
+        repeats = ~np.diff(rows[:, POSE], axis=0).any(axis=1)
+        is_older = repeats[:1].any() and rows[0, LOGGED] < began_s + _MOST_LATENCY_S  # Than the bag, perhaps.
+        stale += rows[np.append(is_older, repeats), ORDER].tolist()
+    return stale
 
 
 def require_one_numbering(
@@ -207,20 +210,57 @@ def _lags_s(rows: Floats, period: Period) -> Floats:
     )
 
 
-def _require_one_clock(lags_s: Floats, logged_s: Floats) -> None:
-    """A clock that is wrong for a part of the bag is so steadily. A detector's backlog grows and shrinks."""
-    is_off = np.abs(lags_s) > _MOST_LATENCY_S
-    for run in np.split(np.arange(len(lags_s)), 1 + np.flatnonzero(np.diff(is_off))):
-        if not is_off[run].any():
-            continue
-        least_s, lag_s, most_s = np.quantile(lags_s[run], [0.1, 0.5, 0.9])
-        is_steady = np.ptp(logged_s[run]) > _MOST_LATENCY_S > 4 * (most_s - least_s)
-        if is_off.all() or (is_steady and abs(lag_s - np.median(lags_s[~is_off])) > _MOST_LATENCY_S):
-            raise InputError(
-                f"{'the' if is_off.all() else 'for a while the'} tags' stamps are {abs(lag_s):.1f} s from "
-                "the odometry's, so they are on another clock; set clock=log to go by when each message was "
-                "logged"
-            )
+def _lags_in(rows: Floats, periods: Iterable[Period]) -> Floats:
+    lags_s = np.full(len(rows), np.nan)
+    for period in periods:
+        is_in = (period.first <= rows[:, ORDER]) & (rows[:, ORDER] < period.stop)
+        lags_s[is_in] = _lags_s(rows[is_in], period)
+    return lags_s
+
+
+def _require_one_clock(lags_s: Floats) -> None:
+    if len(lags_s := lags_s[~np.isnan(lags_s)]) and np.abs(lags_s).min() > _MOST_LATENCY_S:
+        raise _other_clock_error("the", lags_s)
+
+
+def _other_clock_error(which: str, lags_s: Floats) -> InputError:
+    return InputError(
+        f"{which} tags' stamps are {abs(np.median(lags_s)):.1f} s from the odometry's, so they are on "
+        "another clock; set clock=log to go by when each message was logged"
+    )
+
+
+def require_true_stamps(
+    detections: Mapping[Stream, Floats],
+    stretches: Sequence[Stretch],
+    place: Callable[[Mapping[Stream, Floats]], Iterable[Seen]],
+) -> None:
+    """A stamp far from its arrival has a backlog or a wrong clock. Only the true time keeps tags still."""
+    periods = dict.fromkeys(stretch.period for stretch in stretches)
+    lags_s = {stream: _lags_in(rows, periods) for stream, rows in detections.items()}
+    is_off = {stream: np.abs(each) > _MOST_LATENCY_S for stream, each in lags_s.items()}
+    if not (stamped := {stream: rows for stream, rows in detections.items() if is_off[stream].any()}):
+        return
+    logged = {stream: rows.copy() for stream, rows in stamped.items()}
+    for stream, rows in logged.items():
+        rows[is_off[stream], TIME] += lags_s[stream][is_off[stream]]
+    orders = np.concatenate([rows[is_off[stream], ORDER] for stream, rows in stamped.items()])
+
+    def unrest_m(changed: Mapping[Stream, Floats]) -> float:
+        """How far those detections are from the ones beside them. It is infinite if none has a place."""
+        moves = [np.empty((0, 3))]
+        for seen in place({**detections, **changed}):
+            is_its, is_soon = np.isin(seen.rows[:, ORDER], orders), np.diff(seen.rows[:, TIME]) <= UNDRIFTED_S
+            moves.append(np.diff(seen.points, axis=0)[(is_its[1:] | is_its[:-1]) & is_soon])
+        every = np.vstack(moves)
+        return float(np.sqrt(np.vecdot(every, every).mean())) + _SAME_POINT_M if len(every) else np.inf
+
+    off_s = np.concatenate([lags_s[stream][is_off[stream]] for stream in stamped])
+    margin = 2 if np.median(off_s) > 0 else 1  # No backlog puts a stamp in the future.
+    if (as_stamped_m := unrest_m(stamped)) == np.inf and 4 * len(off_s) < sum(map(len, detections.values())):
+        return  # A few strays, such as pictures from before the bag, which are left out.
+    if as_stamped_m > margin * unrest_m(logged):
+        raise _other_clock_error("for a while the", off_s)
 
 
 def _on_the_clock(rows: Floats, period: Period) -> Floats:

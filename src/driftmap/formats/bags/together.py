@@ -35,7 +35,7 @@ def require_different(drives: Sequence[Drive], paths: Sequence[Path]) -> None:
 
 
 def require_two_vehicles(drives: Sequence[Drive], paths: Sequence[Path]) -> None:
-    """Simulated robots may have equal odometry, but then other frames, or their tags in other places."""
+    """Simulated robots may have equal odometry, but then other frames, or other sights from one sensor."""
     moves = [_moves(drive) for drive in drives]
     for a, b in combinations(range(len(drives)), 2):
         if drives[a].frames != drives[b].frames or moves[a].isdisjoint(moves[b]):
@@ -44,7 +44,8 @@ def require_two_vehicles(drives: Sequence[Drive], paths: Sequence[Path]) -> None
             {x.stream.tags: np.median(x.points, axis=0) for x in drives[n].sightings} for n in (a, b)
         )
         apart_m = [np.linalg.norm(ours[tags] - theirs[tags]) for tags in ours.keys() & theirs.keys()]
-        if not apart_m or np.median(apart_m) < _NARROWEST_M:
+        sensors, others = ({seen.stream.parent for seen in drives[n].sightings} for n in (a, b))
+        if sensors.isdisjoint(others) or (apart_m and np.median(apart_m) < _NARROWEST_M):
             raise InputError(
                 f"{paths[a]} and {paths[b]} hold the same odometry, which would count twice; "
                 "merge one vehicle's bags into one"
