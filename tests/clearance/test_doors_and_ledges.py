@@ -23,6 +23,15 @@ def test_a_door_keeps_its_width_however_its_ends_miss_its_neighbours(seed):
     assert found.least_m == pytest.approx(-0.3, abs=0.01)
 
 
+@pytest.mark.parametrize(("length_m", "aside_m"), [(0.4, 0.5), (0.8, 0.6), (0.8, 0.3), (0.1, 0.1)])
+def test_so_does_one_that_is_off_centre(length_m, aside_m):
+    door = [[50, aside_m, 0], [50 + length_m, aside_m, 0]]
+    lines = [[0.0, 0, 0], [50, 0, 0]], door, [[50 + length_m, 0, 0], [100, 0, 0]]
+    walls, known = Walls([*map(np.array, lines)], [6, 2.4, 6]), tags([[x, 0] for x in range(0, 100, 6)], 0.0)
+    found = clear([[40, 0], [60, 0]], walls, known, radius_m=1.5)
+    assert found.least_m == pytest.approx(-0.3 - aside_m, abs=0.01)
+
+
 @pytest.mark.parametrize("degrees", [12, 20, 30])
 @pytest.mark.parametrize("grade", [1 / 7, 1 / 5])
 def test_the_side_of_a_ramp_is_a_wall_from_below_and_none_for_who_drives_up_it(degrees, grade):

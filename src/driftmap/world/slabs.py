@@ -141,11 +141,18 @@ def _joints(legs: Slabs) -> tuple[Slabs, Floats]:
     touches = np.linalg.norm(ends[a] - ends[b], axis=1) <= SEAM_M
     is_tip = ~np.isin(np.arange(len(ends)), pairs[touches & leads_on])
     a, b = pairs[leads_on & (touches | (is_tip[a] & is_tip[b]))].T
-    narrower_m = np.minimum(halves_m[a], halves_m[b])
-    gaps_m = np.linalg.norm(ends[a] - ends[b], axis=1)
-    between = KDTree(legs.middles).query_ball_point((ends[a] + ends[b]) / 2, gaps_m / 2)
-    for joint in np.flatnonzero(gaps_m > SEAM_M):  # A short leg in the gap, such as a door, keeps its width.
-        narrower_m[joint] = legs.halves_m[between[joint]].min(initial=narrower_m[joint])
+    narrower_m, is_direct = np.minimum(halves_m[a], halves_m[b]), np.ones(len(a), np.bool_)
+    middles = KDTree(legs.middles)
+    for joint in np.flatnonzero(
+        is_tip[a]
+    ):  # A narrower leg between two tips, such as a door, is the only way.
+        both = np.array([a[joint], b[joint]])
+        near = middles.query_ball_point(ends[both].mean(axis=0), SNAP_M)
+        is_between = (
+            np.vecdot(middles.data[near, None] - ends[both], np.pad(ways[both], [(0, 0), (0, 1)])) < 0
+        ).all(axis=1)
+        is_direct[joint] = not (is_between & (legs.halves_m[near] < narrower_m[joint])).any()
+    a, b, narrower_m = a[is_direct], b[is_direct], narrower_m[is_direct]
     rims = [
         ends[own, None, :2] + narrower_m[:, None, None] * _half_a_bend(ways[own], ways[other])
         for own, other in ((a, b), (b, a))
