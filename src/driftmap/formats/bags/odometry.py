@@ -189,7 +189,7 @@ def _is_unsure(rows: Floats) -> Bools:
 
 def _drifts_by_jitter(path: Track, settings: Settings) -> Floats:
     gaps_s = np.diff(path.times_s)
-    root_s = np.sqrt(max(np.median(gaps_s), 1 / settings.poses_per_s))
+    root_s = np.sqrt(max(float(np.median(gaps_s)), 1 / settings.poses_per_s))
     moves = np.diff(path.poses[:, :3], axis=0), SPACE.difference(path.poses[:-1], path.poses[1:])[:, 3:]
     errors = [step_errors(x, gaps_s, usual * root_s) for x, usual in zip(moves, _USUAL_DRIFT, strict=True)]
     return np.repeat(errors, 3, axis=0).T / root_s

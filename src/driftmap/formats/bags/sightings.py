@@ -103,7 +103,7 @@ def _sent_again(detections: Mapping[Stream, Floats], like: Stream, began_s: floa
     stale = []
     for stream in (x for x in detections if (x.parent, x.tags) == (like.parent, like.tags)):
         rows = by_time(detections[stream])
-        repeats = ~np.diff(rows[:, POSE], axis=0).any(axis=1)
+        repeats = np.asarray(~np.diff(rows[:, POSE], axis=0).any(axis=1))
         is_older = repeats[:1].any() and rows[0, LOGGED] < began_s + _MOST_LATENCY_S  # Than the bag, perhaps.
         stale += rows[np.append(is_older, repeats), ORDER].tolist()
     return stale
@@ -248,7 +248,7 @@ def require_true_stamps(
 
     def unrest_m(changed: Mapping[Stream, Floats]) -> float:
         """How far those detections are from the ones beside them. It is infinite if none has a place."""
-        moves = [np.empty((0, 3))]
+        moves: list[Floats] = [np.empty((0, 3))]
         for seen in place({**detections, **changed}):
             is_its, is_soon = np.isin(seen.rows[:, ORDER], orders), np.diff(seen.rows[:, TIME]) <= UNDRIFTED_S
             moves.append(np.diff(seen.points, axis=0)[(is_its[1:] | is_its[:-1]) & is_soon])
