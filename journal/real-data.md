@@ -90,3 +90,14 @@ The runs of the table were made over a quarter of an hour, while the engine was 
 8 cores, city10000, sphere2500 and parking-garage took 36 to 38 s, for 7 to 18 s of CPU a robot. They were run again with
 fewer fleets beside them, as were Manhattan (27 s before) and `kth_r3_01` (38 s). city10000 missed twice more, once with
 an incomplete answer and once at 31 s, before the run that is shown. The table has each set's last run.
+
+## dlr and Victoria Park need their width
+
+At 25eb84d6 their sigmas are 12.4 and 4.2 times the batch's in the median, where 0.4.2 had 1.5 and 1.05. The audit shares no inference code with the robots, and finds the reasons in the batch's residuals.
+
+| set | errors, alike on all five robots | χ² that they explain | the steps' variance, over the stated |
+| --- | --- | --- | --- |
+| dlr | the wheels' scale is 7 to 8% over the camera's | 6,950, at the data's noise | 8 to 32 |
+| Victoria Park | a gyro's bias of 0.4 to 0.7 sigmas a step, and wheels 1.7% long | 2,510 | 8 to 32 |
+
+Neither set has a truth, so that is all the evidence there is. We suspected that dlr passed the audit only through its allowance for noise that lasts. With that allowance set to nil, both runs still pass.

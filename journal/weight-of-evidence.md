@@ -22,6 +22,9 @@ A term can never take its share back, and a raw piece can be issued again. For t
 Publishing each robot's latest share would cover sums too. It was not built. Of 400 sound robots a few would always publish after their last solve, and the whole fleet would solve again within its 30 s.
 So among tags an error is still covered only once its robot is sure. Of 20 drives of 150 m at 3 m/s and 5 Hz with 0.1°/s, five were 8 to 10 sigma off. That was with the share on all raw path. Their logs showed the bias by 2.0, 2.3, 2.7, 2.8 and 3.4 sigmas.
 
+No rule on that evidence can mend both this and the sound robots that are widened. The sound drive that the audit fails shows a bias by 3.0 sigmas, and four of those five biased drives show theirs by less.
+Counting the share among tags would cover the fifth, at the cost in the table's fifth row.
+
 ## Path that was summed too early
 
 | option | verdict |

@@ -4,8 +4,10 @@ from itertools import count
 
 import pytest
 
+from tests.open_bugs import open_bug
 from tests.verdicts.drawn.mistakes import KINDS
 from tests.verdicts.drawn.trial import Trial
+from tests.verdicts.told import MISSED
 
 FIRSTS = [pytest.param(first, id=kind) for first, kind in enumerate(KINDS)]
 
@@ -21,3 +23,18 @@ def test_a_drawn_fleet_covers_the_truth(first):
     trial = next(each for each in map(Trial, count(first, len(KINDS))) if is_light(each.rig))
     failures = trial.run().failures
     assert not failures, f"{failures[0]}, in {trial}"
+
+
+OPEN = {
+    100126: "two looks show that a surveyed tag has moved, and one of them is in a sum",
+    100605: "the sightings that show a spin come 20 s late",
+    100630: "a sharp camera's tag size is 6% wrong",
+    103071: "ranges that are late pass for slips, and cost a true step",
+}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", [pytest.param(x, marks=open_bug(MISSED, why)) for x, why in OPEN.items()])
+def test_a_drawn_fleet_that_has_missed_the_truth(seed):
+    failures = Trial(seed).run().failures
+    assert not failures, failures[0]

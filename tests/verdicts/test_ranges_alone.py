@@ -31,3 +31,10 @@ def test_ranges_that_are_too_long_dispute_no_surveyed_beacon():
     told.require_undisputed()
     told.require_kept("sighting", but=5)
     assert told.snapshot.landmarks.covariances.max() < 0.05**2
+
+
+def test_a_mirror_image_ties_at_the_noise_that_the_ranges_show():
+    for seed in 40, 48, 52, 53:
+        mine = Mine(seed, 40).hang_tags()
+        mine.drive(0, [go(40, 2)], Camera(sigma_rad=UNMEASURED, every=3, roughness=4), hz=5)
+        played(mine).require_covered(6)

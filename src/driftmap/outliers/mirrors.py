@@ -57,7 +57,8 @@ class _Sides:
     def __init__(self, selection: Selection, ends: dict[int, Ints]) -> None:
         problem = selection.solution.problem
         self._best, self._problem, self._dim, self._ends = selection, problem, problem.group.dim, ends
-        self._tie = selection.inliers.scale * gate(self._dim)
+        scale = max([selection.inliers.scale, *selection.miscalibration.correction.variances.values()])
+        self._tie = scale * gate(self._dim)
 
     def walls(self) -> list[dict[int, int]]:
         """For each frame with several such hinges: their nodes, and those of the frame that shares most."""
