@@ -86,6 +86,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A file's landmark edges are trusted](trusted-sightings.md)
 - [Trust ends at 100 sigma](limits-of-trust.md)
 - [A sensor's calibration is an unknown, not a fault](calibration.md)
+- [Where an owner has no fit, the belief finds its camera's errors](lone-sightings.md)
 - [Tag sizes, late cameras, askew inclinometers and jitter](cameras-and-jitter.md)
 - [Ties that were lost in silence](silent-ties.md)
 - [Ties that no contest saw](ties-that-no-contest-saw.md)

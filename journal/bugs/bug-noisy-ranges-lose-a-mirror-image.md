@@ -1,11 +1,11 @@
-# Noisy ranges leave a mirror image uncovered
+# Noisy ranges left a tag at its mirror image, uncovered
 
-**Found by** a tester, a model, with the unchanged programs.
+**Found by** a tester, a model, on real processes. [The cover for noisy lone sightings](bug-noisy-lone-sightings.md) caused it.
 
-**How it showed.** With ranges alone, four times noisier than stated, a tag settled at its mirror image, 5.5 m and 34 sigma off. In virtual time 4 of 23 seeds were 17 to 38 sigma off. At b786befa the worst was 5.0.
+**How it showed.** With ranges four times noisier than stated, 4 of 23 drives had a tag 17 to 38 sigma off.
 
-**Cause.** Claims are judged at their true noise and then restated, so the selection's scale is 1 while its χ² is at the stated noise. `mirrors._Sides` takes its tie from that scale.
+**Cause.** The claims were judged at their true noise, so the gate's scale was 1. Mirror images were then compared by that scale, on the claims as stated.
 
-**Fix.** None yet. In a trial, scaling the tie by the largest of the correction's `variances` brought those four seeds under 2 sigma.
+**Fix.** Their tie allows for the true variance. All 23 are within 2.4 sigma. Linkages and tilts use the same scale, and were not checked.
 
-**Test.** `test_noisy_ranges_cover_both_mirror_images`.
+**Tests.** `test_noisy_ranges_cover_both_mirror_images` and `test_a_mirror_image_ties_at_the_noise_that_the_ranges_show`.

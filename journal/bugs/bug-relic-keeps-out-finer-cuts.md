@@ -9,4 +9,7 @@
 **Tried, and undone.** `without_outdone` also chose without the outdone raw path alone, and kept the relic terms. All six closures were then used. But a settled robot had a moved tag 125 mm from the batch solution, which is worse.
 That tag moved in the middle of one summed piece, and the judge gave a sound tag beside it two places. I did not find why the finer cuts bring that out. The change is three lines, and is worth trying again once that is mended.
 
+With those three lines patched in, the 126 mm came back. Tags 5 and 8 were both disputed, and two adjoining terms each had the second place of one of them. A joint has one variable for each tag, so it probably can't suit both.
+Without the patch, the same mine passed under seven subsets of the schedule's faults, so no test shows that error.
+
 **Test.** Case 130318 of `tests/virtual/test_minorities.py`, as an expected failure.

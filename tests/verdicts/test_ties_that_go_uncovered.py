@@ -31,7 +31,7 @@ def test_a_false_partial_survey_in_a_straighter_tunnel_is_covered(trigger):
     played(partly_surveyed(15, 0.01, 8 * trigger)).require_covered()
 
 
-@open_bug_with_control(MISSED, "mirror images are compared at the stated noise")
+@with_control
 def test_noisy_ranges_cover_both_mirror_images(trigger):
     mine = Mine(52, 40).hang_tags(6)
     mine.drive(0, [go(40, 2)], Camera(roughness=4 if trigger else 1, sigma_rad=UNMEASURED, every=3), hz=5)
