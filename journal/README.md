@@ -129,7 +129,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [HTTP on aiohttp alone, and what callers may hold](callers.md)
 - [What a robot costs before its engine does anything](robot-cpu.md)
 - [Where a robot's memory goes](robot-memory.md)
-- [Sharing a full machine between engines and everything else](overload.md)
+- [Sharing a full machine between engines and everything else](overload.md), [overload that fed itself](bugs/bug-overload-feeds-itself.md) and [why fragments rejoin slowly](bugs/bug-fragments-rejoin-slowly.md)
 - [One clock for a fast shift](shift-clock.md)
 - [Compiling for the first run](first-run.md)
 - [Where the settle time goes](settling.md)
