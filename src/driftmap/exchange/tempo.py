@@ -95,7 +95,8 @@ class Naps:
         tempo = self.tempo
         if letters_relayed >= tempo.relay_letters:
             self._relaying_until_s = now_s + RELAYING_FOR_S
-        nap_s = self._choose_nap_s(now_s) + (0 if tempo.hurried else self._late_s)  # The engine needs a turn.
+        # The engine needs a turn, but only while wakes are still late. Long naps would be slow to forget.
+        nap_s = self._choose_nap_s(now_s) + (0 if tempo.hurried else min(self._late_s, self._delays_s[-1]))
         self.nap_s = max(each for each in NAPS_S if each <= nap_s + self._late_s)
         self.napping = self._worked_s < self.heard_s < self._worked_s + nap_s + self._late_s
         self.tick_s = now_s + nap_s if tempo.hurried else min(now_s + nap_s, self.economy_until_s)

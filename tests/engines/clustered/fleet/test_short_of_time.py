@@ -120,6 +120,15 @@ def starve(table, seed, until_s):
         table.run_until(until_s)
 
 
+def test_two_freezes_before_the_stop_are_soon_forgotten():
+    table = Table(demo(2, **SMALL, duration_s=25))
+    for second in 12.0, 17.5:
+        table.at(second, partial(table.pause, 1))
+        table.at(second + 4.5, partial(table.resume, 1))
+    table.run_shift()
+    assert table.settle(12.0) is not None
+
+
 def work_of(table):
     """Records, increments, letters and datagrams."""
     datagrams = sum(table.status(robot).links["datagrams"]["sent"] for robot in table.up)
