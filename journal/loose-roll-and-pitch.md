@@ -25,3 +25,11 @@ In all nine, and in three more at 100 rad, every tag and pose was within 3.4 sig
 | post a `tilt` with each pose | The 40 m drive then settles at the batch solution, with the sigmas of 100 |
 
 **Test.** `test_loose_roll_and_pitch.py` passes with tilts, and is an expected failure without.
+
+## Whose minimum is the lower?
+
+In eight drives at 0.09 and 0.3 rad, the robot's χ² was the lowest found in seven, to within 0.03. In the drive that is 6.5 m off, the robot has 826.93 and the audit 827.57.
+There the robot's snapshot is within 0.5 m of the true height, and it is the audit's pose that is 6.5 m up.
+
+So I tried to mend the audit. Its second start held the answer's poses and tags still until the rest had converged, and then freed them.
+That drive then reached 826.90, and was 55 mm off. But the same three of the eight stayed over 1 cm off, by 13 to 55 mm, since a snapshot has only every twentieth pose and the others have minima of their own. It was not kept.

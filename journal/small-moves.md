@@ -42,3 +42,8 @@ If a sum has only a glimpse of the tag, the next pass joins it, since a few far 
 
 One function tells keepers and beliefs which terms are misplaced: those that fit the other place better, with a robot's consecutive terms taken together. It looks only where the two places are under a metre apart.
 So a mine with no small move pays nothing. One with such a glimpse pays a receipt, and one more solve in each belief, and that sum is no longer merged with others.
+
+## The central test's gate
+
+I set the false alarms of all four tests for a move to the central test's 10⁻⁶, from 10⁻⁹. Nothing changed: 4 and 5 cm stayed undisputed, and 6 and 7 cm between two sums were disputed either way.
+So those gates are not what hides the move, and I did not find what does. Undisputed, 5 cm moves other tags by 0.1 mm and poses by 7 mm.

@@ -8,9 +8,11 @@ from itertools import count
 import numpy as np
 import pytest
 
+from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.path.planner import Planner
 from driftmap.gaussian.linearisation import Lineariser
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import open_bug, open_bug_with_control, with_control
+from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.mines import (
     Camera,
     Mine,
@@ -93,3 +95,17 @@ def test_a_search_goes_on_until_it_has_found_every_moved_tag():
         mine.move_tag(tag, mine.rng.permutation([0.15, 0]), 60)
     mine.drive(1, [go(200, 4)], hz=10, start_s=70)
     assert sorted(played(mine, 1).status.disputed) == [*moved]
+
+
+@LONG
+@open_bug_with_control(TENFOLD, "a false alarm in screening costs many fits, each of the square of the tags")
+def test_a_hundred_tags_in_view_take_no_more_fits(monkeypatch, trigger):
+    mine = Mine(1, 40).hang_tags(0.2 if trigger else 4)
+    mine.drive(0, [cruise(12, 1)])
+    require_little_work(mine, monkeypatch, Fit, "settled", usual=13)
+
+
+@LONG
+@open_bug(TENFOLD, "ranges alone leave many frames in space, and their linkages do not converge")
+def test_a_short_drive_among_ranges_in_space_keeps_solves_short(monkeypatch):
+    require_little_work(Trial(101963).mine(), monkeypatch, Lineariser, "at", usual=500)
