@@ -35,5 +35,4 @@ shrunk evidence, and a mark fails if a second check does.
 ## Not done
 
 - The audit's model of calibration still mirrors the robots'. It can only allow width: no test of tightness, of means or of the truth uses it.
-- Three false surveys that agree and check each other, against one true prior, fail the audit whatever a robot answers, since levels are for one fault. No scenario draws that.
 - A peer's pose of which the asked robot has no step yet is not judged.

@@ -17,16 +17,16 @@ from tests.verdicts.told import MISSED, played, worst_sigmas
 
 @open_bug_with_control("the level is too low", "a closure that is a force has no stiffness")
 def test_a_closure_beside_a_peers_prior_counts_in_the_protection_level(trigger):
-    mine = Mine(0, 30).hang_tags(4)
+    mine = Mine(0, 30).hang_tags(6)
     mine.drive(0, [cruise(20, 1)], Camera(reach_m=12))
     mine.drive(1, [cruise(20, 1)], Camera(reach_m=12), start_m=5)
-    for pose in (100, 101) * trigger:
-        mine.closure(0, pose, 1, pose - 88)
+    if trigger:
+        mine.closure(0, 250, 1, 6)
     told = played(mine)
     solution = (auditor := Auditor(told.table.logs.get)).solution(told.snapshot)
     batch = auditor.protection(told.snapshot.evidence, solution)
-    for tag in json.loads(told.table.query(0, NearbyQuery(100, 20.0)))["landmarks"]:
-        assert tag["protection_m"] > batch.seen_from(0, 100, tag["id"]) - 1e-4, "the level is too low"
+    for tag in json.loads(told.table.query(0, NearbyQuery(250, 20.0)))["landmarks"]:
+        assert tag["protection_m"] > batch.seen_from(0, 250, tag["id"]) - 1e-4, "the level is too low"
 
 
 @open_bug(MISSED, "it passes, and is all that places its tag in the mine's frame")
