@@ -101,3 +101,15 @@ At 25eb84d6 their sigmas are 12.4 and 4.2 times the batch's in the median, where
 | Victoria Park | a gyro's bias of 0.4 to 0.7 sigmas a step, and wheels 1.7% long | 2,510 | 8 to 32 |
 
 Neither set has a truth, so that is all the evidence there is. We suspected that dlr passed the audit only through its allowance for noise that lasts. With that allowance set to nil, both runs still pass.
+
+## Three of the logs with a truth, at f97173c0
+
+Each was run once, with `--speed 15`. Coverage is the report's, of 72 to 82 poses. MRCLAM was not run.
+
+| set | inside 95% ellipses | median sigma ratio | promise 4 |
+| --- | --- | --- | --- |
+| ntu_r3_02_d02_n04_n13_wifi | 93% | 1.60 | held |
+| ntu_r3_02_d02_n04_n13_proradio | 79% | 1.54 | broken: one robot's poses are 1.93 times too wide |
+| kth_r3_00_d06_d09_d10_wifi | 94%, with misses of up to 24 sigma | 3.76 | broken: two false closures are kept, one at 12 sigma |
+
+Both break in the same way at b786befa. Neither has been traced.

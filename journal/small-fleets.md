@@ -7,7 +7,17 @@
 **Which mistakes the logs can show.** A list of sizes would be one more set of thresholds. So the same fleet is made again with no noise, and solved whole. If that leaves a χ² under 36, the mistake is hidden.
 That is too strict in one known case: a lone robot's wrong tag size shows, but nothing says whether its camera or its wheels are wrong.
 
-**Rates so far.** At 5d4befb8, 24 of the seeds 1000 to 1135 failed. Eleven missed the truth, and 13 took over 60 s of CPU, mostly with keyframes. No whole run has been made since the fixes, nor of 85dd155d.
-Seeds from 100000 on have not been seen by any fix.
+**Rates so far.** At 5d4befb8, 24 of the seeds 1000 to 1135 failed. Eleven missed the truth, and 13 took over 60 s of CPU, mostly with keyframes.
+
+No fix had seen the seeds 200000 to 200139. One had not finished at f97173c0, so these figures are of 139, on busy cores.
+
+| | 0.5.0 | f97173c0 |
+| --- | --- | --- |
+| missed the truth | 13: 4 spins, 3 stands, 3 moved tags, 2 late cameras and a tag size | 1: a late camera, by 7.7 sigma (200131) |
+| did not settle | 1 | 0 |
+| took over 60 s of CPU, and so were not judged | 11 | 20 |
+| places inside their 95% ellipses | 94.3% | 97.2% |
+
+So wrong answers have become rare, but slow fleets commoner, and those may hide more. Two of the newly slow ones were tried at b786befa, before [the tests of lone sightings](lone-sightings.md), and took 55 s and over 60 there.
 
 **A wrong guess.** We expected 3 s a fleet, and the first run gave nothing in five minutes. A fleet takes about 10 to 20 s, since keyframes and ranges stay raw. So 3,000 seeds need some 12 core-hours.
