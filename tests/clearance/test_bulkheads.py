@@ -4,10 +4,10 @@ import numpy as np
 
 from driftmap import Walls
 from tests.clearance.test_routes import clear, tags
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("the door is lost", "the drive's two ends are joined past the door")
+@with_control
 def test_a_door_that_is_off_centre_keeps_its_width(trigger):
     lines = [np.outer(span, [1.0, 0, 0]) for span in ([0, 50], [50, 50.4], [50.4, 100])]
     lines[1][:, 1] = 0.5 * trigger

@@ -12,7 +12,7 @@ from tests.formats.bag_writer import SPACE, Drive, Message, pose, write_bag
 from tests.formats.test_bag_forms import is_tag
 from tests.formats.test_bag_mounts_and_copies import misses_m
 from tests.formats.test_bag_noise_and_detectors import read
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
 def require_readable(*bags):
@@ -33,7 +33,7 @@ def worst_sigmas(folder, jitter_at):
     return np.abs([np.subtract(step.value, true.value) / step.sigma for true, step in pairs]).max()
 
 
-@open_bug_with_control("it is refused", "a full queue's steady lag passes for another clock")
+@with_control
 def test_a_detector_whose_queue_fills_is_read(trigger, tmp_path):
     drive, most_s = Drive(0, 16), 1.5 if trigger else 0.8
     messages = [
@@ -43,20 +43,20 @@ def test_a_detector_whose_queue_fills_is_read(trigger, tmp_path):
     assert misses_m(drive, bag).max() < 0.01
 
 
-@open_bug_with_control("steps are too sure", "one median serves the whole stretch")
+@with_control
 def test_jitter_in_a_part_of_the_bag_is_covered(trigger, tmp_path):
     with suppress(InputError) if trigger else nullcontext():
         worst = worst_sigmas(tmp_path, lambda t: np.array([0.1, 0.1, 0, 0]) * (t <= 7 or not trigger))
         assert worst < 5, "steps are too sure"
 
 
-@open_bug_with_control("steps are too sure", "only the jitter of positions is measured")
+@with_control
 def test_jitter_of_the_heading_is_covered(trigger, tmp_path):
     with suppress(InputError) if trigger else nullcontext():
         assert worst_sigmas(tmp_path, lambda _: [0.05, 0.05, 0, 0.02 * trigger]) < 5, "steps are too sure"
 
 
-@open_bug_with_control("sightings are misplaced", "the bag's first copy passes for a picture")
+@with_control
 def test_a_timer_that_ran_before_the_recorder_misplaces_no_tag(trigger, tmp_path):
     drive, again = Drive(0, 16), []
     messages = drive.messages()
@@ -67,14 +67,14 @@ def test_a_timer_that_ran_before_the_recorder_misplaces_no_tag(trigger, tmp_path
     assert found_m.max() < 0.05, "sightings are misplaced"
 
 
-@open_bug_with_control("it is refused", "with no tag in common, equal odometry passes for one vehicle's")
+@with_control
 def test_simulated_twins_may_drive_two_tunnels(trigger, tmp_path):
     one, other = Drive(0), Drive(0)
     other.tags = {tag + 20 * trigger: place + np.array([0.7, 0, 0]) for tag, place in one.tags.items()}
     require_readable(write_bag(tmp_path / "a", one.messages()), write_bag(tmp_path / "b", other.messages()))
 
 
-@open_bug_with_control("the path is broken", "the expected turn doesn't grow with the interval")
+@with_control
 def test_messages_that_drop_in_a_spin_are_no_reset(trigger, tmp_path):
     times = [t for t in Drive(0, 12).times(50) if not (trigger and 7.5 < t < 7.85)]
     moves = [Message("/tf", t, "odom", "base_link", pose(yaw=0.8 * t)) for t in times]
