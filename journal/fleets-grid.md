@@ -23,4 +23,5 @@ The reading that has vertices at more of them wins, and a tie is refused. The po
 ## What it leaves
 
 - A robot that runs alone, or a fleet that is only posted to, has a frame that its users' priors chose. Nothing in the system relates that to degrees, so the answer has `is_origin_assumed`.
-- A recording that was converted from an edited drawing is already in other metres, and is refused as a further shift.
+  Two mines can share such a drawing and a map, and differ in their origins, so no fix is possible. `Walls.read` takes the `origin` from a caller who knows it.
+- A recording that was converted from a drawing with another portal has other tags, and is refused as a further shift. One that differs by rounding is [moved](bugs/bug-converted-day-on-another-grid.md).

@@ -6,6 +6,6 @@
 
 **Cause.** `convert` measures the drawing from its own first vertex, and `fleet/folders/succession.py` wants that grid to equal the fleet's exactly.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A day whose grid differs only by rounding is moved onto the fleet's tags. Merely accepting the grid was tried first, but the seventh decimal of a latitude moves every tag by 11 mm, which is another mine.
 
-**Test.** `tests/fleet/test_converted_drawings.py::test_a_converted_day_of_a_drawing_that_was_saved_again_is_taken`, which is expected to fail.
+**Test.** `tests/fleet/test_converted_drawings.py`.

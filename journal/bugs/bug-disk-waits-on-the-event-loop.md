@@ -5,4 +5,6 @@ s. With writes of 0.2 s and a peer that drives, they and `/v1/map` wait 1.9 s.
 
 **Cause.** `Front._acknowledge` syncs the log's ceiling on the event loop, and `Front.take_events` writes the archive there.
 
-**Open.** `test_no_write_holds_up_the_status` shows it, as an expected failure.
+**Fix.** Disk threads write both. The archive shares memory with the exchange, so the radio waits while that is lent, as it did before. A commit alone on a thread would have blocked the loop's next read. It costs a change of threads for each save, which was not measured. A pose that needs a solve still waits until what it rests on is saved.
+
+**Test.** `test_no_write_holds_up_the_status`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_joints` looks for a short leg only within half the gap of its middle, and otherwise joins the two ends at full width.
 
-**Fix.** None yet.
+**Fix.** Two tips get no joint if a narrower leg lies between them.
 
 **Test.** `test_a_door_that_is_off_centre_keeps_its_width`.

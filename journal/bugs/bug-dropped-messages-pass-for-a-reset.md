@@ -6,6 +6,6 @@
 
 **Cause.** `_turns_to_zero` compares two turns without their intervals.
 
-**Fix.** None yet.
+**Fix.** The expected turn grows with the interval.
 
 **Test.** `test_messages_that_drop_in_a_spin_are_no_reset`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_require_one_clock` takes any steady lag for a clock, and a bounded queue that is full has one too.
 
-**Fix.** None yet.
+**Fix.** Stamps that are over a second from their arrival are tried both ways, and the bag is refused if the tags stay stiller by the time of arrival.
 
 **Test.** `test_a_detector_whose_queue_fills_is_read`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_drift_by_jitter_m` takes one median over the stretch.
 
-**Fix.** None yet.
+**Fix.** `formats/bags/jitter.py` measures positions and headings, in windows of 41 messages.
 
 **Test.** `test_jitter_in_a_part_of_the_bag_is_covered`.

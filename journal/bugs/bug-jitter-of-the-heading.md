@@ -6,6 +6,6 @@
 
 **Cause.** `_drifts` raises only the noise of positions.
 
-**Fix.** None yet.
+**Fix.** `formats/bags/jitter.py` measures positions and headings, in windows of 41 messages.
 
 **Test.** `test_jitter_of_the_heading_is_covered`.

@@ -6,6 +6,6 @@
 
 **Cause.** `robot/api/calls.py` gives every query the size 0, except `poses`. That one goes by the rows returned, and not by the path that must be worked through.
 
-**Fix.** None yet: the bug is open.
+**Fix.** The worker ranks a joint query by its pairs, and poses by the path that they span.
 
-**Test.** `tests/robot/test_sharing_a_robot.py::test_a_small_query_overtakes_large_joints`, which is expected to fail.
+**Test.** `test_a_small_query_overtakes_large_ones_that_give_few_poses`, on a made-up clock.

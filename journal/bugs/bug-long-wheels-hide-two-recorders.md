@@ -6,6 +6,6 @@
 
 **Cause.** `require_two_vehicles` in `formats/bags/together.py` takes tags that are 0.25 m apart for proof of two vehicles. The odometry drifts that far between the front camera's look and the rear one's.
 
-**Fix.** None yet.
+**Fix.** Bags with the same odometry and frames are refused, unless one sensor's frame has other sights in each.
 
 **Test.** `tests/formats/test_bags_with_rough_vehicles.py::test_two_recorders_on_one_vehicle_with_long_wheels`.

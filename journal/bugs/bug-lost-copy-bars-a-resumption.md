@@ -6,4 +6,6 @@ is refused, so the rest of the day can't be fed. Without `earlier/shifts.msgpack
 **Cause.** `FurtherShift._stream` reads earlier shifts only from the copy, though the robot's own log begins with them. `kept_earlier` has no way
 round a lost summary.
 
-**Open.** `test_sound_disks_resume_without_the_copies_in_earlier` shows it, as an expected failure.
+**Fix.** The robot's own log stands in for a lost copy, and the summary has a spare, `earlier.msgpack`.
+
+**Test.** `test_sound_disks_resume_without_the_copies_in_earlier`.

@@ -11,5 +11,8 @@
 | A survey made an old pose look fresh | Its age was that of the newest measurement | The time between the two is added |
 | Picking a robot that is down flattened a 3D mine | Only that robot's map gave the dimension | The last known dimension stays |
 | A lone robot that was cut off was "settled" | Only a second radio group counted | A fault counts too |
+| A robot's page took a ramp for a level | It guessed from its tags' heights | A generated mine's levels come in the status. Elsewhere a level must be wider than a ramp at one height |
+| A robot that was picked again showed its old map | The server kept that | It is dropped |
+| An added vehicle was drawn only while picked | Paths were fetched only where no simulator ran | They are fetched for each robot that none places |
 
-**Open.** A robot's page still takes a ramp for a level, since it guesses levels from its tags' heights.
+Ages in real seconds under `--speed 8` were not reproduced: each answer gives the shift's seconds. Only between two answers does the page count real ones.

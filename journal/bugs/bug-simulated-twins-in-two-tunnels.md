@@ -6,6 +6,6 @@
 
 **Cause.** `require_two_vehicles` takes only a shared tag as proof of two vehicles.
 
-**Fix.** None yet.
+**Fix.** Bags with the same odometry and frames are refused, unless one sensor's frame has other sights in each.
 
 **Test.** `test_simulated_twins_may_drive_two_tunnels`.

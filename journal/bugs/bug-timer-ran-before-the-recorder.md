@@ -6,6 +6,6 @@
 
 **Cause.** `_sent_again` keeps the first of equal rows, even if the bag begins with it.
 
-**Fix.** None yet.
+**Fix.** A first detection that is repeated, and came in the bag's first second, is left out too.
 
 **Test.** `test_a_timer_that_ran_before_the_recorder_misplaces_no_tag`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_require_one_clock` in `formats/bags/sightings.py` wants the lag to be steady within 0.25 s, to tell it from a backlog. No backlog explains a stamp in the future.
 
-**Fix.** None yet.
+**Fix.** Stamps that are over a second from their arrival are tried both ways, and the bag is refused if the tags stay stiller by the time of arrival.
 
 **Test.** `tests/formats/test_bags_with_rough_vehicles.py::test_a_fast_clock_shows_behind_an_uneven_latency`.
