@@ -37,6 +37,9 @@ What is left is flat: of 47 ms a robot-second in minutes 2 and 3, the radio has 
 
 **Costs.** A robot that wakes late sees the real stop later, by up to 24 s. On full cores, acknowledgements were [20 ms slower](../overload.md#niceness) without niceness. After a step of over 15 s, closures wait for its terms.
 
+**A regression,** found by a tester: after two freezes of 4.5 s, four robots settled in 29 s, where they had taken 5. The longer naps made the 16 wakes that a robot remembers last a minute.
+Naps are now longer only while wakes are still late, and the engine is told when the allowance has shrunk.
+
 **Not built.** Stopping the exchange's clock while the robot has no core would mend every timeout at once. But a robot that had been frozen would then take itself to be in sync.
 
 **Tests.** `test_short_of_time.py`, and `test_in_a_crowd_an_engine_has_the_same_claim_to_a_core_as_the_radios`.
