@@ -9,6 +9,7 @@ import pytest
 from driftmap.client import RobotClient, RobotError
 from driftmap.robot.front import MAX_AHEAD
 from driftmap.robot.sqlite_disk import read_log
+from tests.open_bugs import open_bug
 from tests.robot import conftest
 from tests.robot.test_odd_repeats import post_whole
 from tests.robot.test_slow_disk import until_it_waits
@@ -61,3 +62,21 @@ def test_no_write_holds_up_the_status(launch, tmp_path, monkeypatch, method, cou
         finally:
             hold.unlink()
     assert status, "the status waits for the disk"
+
+
+@open_bug("the map waits for the disk", "journal/bugs/bug-disk-waits-on-the-event-loop.md")
+def test_nor_does_one_hold_up_the_map(launch, tmp_path, monkeypatch):
+    hold, found, method = tmp_path / "writes", None, "SqliteArchive._save_records"
+    monkeypatch.setattr(conftest, "MAIN", HOLD.format(hold=str(hold), method=method) + conftest.MAIN)
+    robot = launch()
+    robot.status_when(lambda status: status.settled)
+    hold.touch()
+    with ThreadPoolExecutor() as pool, RobotClient(robot.url, patience_s=0, timeout_s=3) as planner:
+        pool.submit(post_whole, robot.url, drive(10))
+        try:
+            until_it_waits(hold)
+            with contextlib.suppress(RobotError):
+                found = planner.map()
+        finally:
+            hold.unlink()
+    assert found is not None, "the map waits for the disk"
