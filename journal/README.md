@@ -48,6 +48,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A peer's poses follow those that a pin drags](dragged-closures.md)
 - [A promoted closure retires](retiring-closures.md)
 - [Closures that were not agreed in time](letters-in-time.md)
+- [Ten thousand closures among six robots](throngs.md)
 
 ## Lost disks, clocks and upgrades
 

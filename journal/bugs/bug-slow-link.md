@@ -23,3 +23,17 @@ of leaving is kept until it is acknowledged.
 That is about five round trips, so such links still miss the 30 s.
 
 **Tests.** `test_robots_settle_over_slow_links_and_do_not_fill_them_with_repeats` and `test_a_poor_link_carries_evidence[delay]`.
+
+## The first round trip was wasted
+
+With 30 s of delay that test later failed. A session began with a quick link's patience, so it stalled at once, left the routes after 5 s, and asked for nothing until its first answer.
+
+Now a handshake of over 2 s sets the patience until the first answer. Meanwhile the robot probes each second. It drops that patience if the neighbour is silent, or the answer overdue, for 5 s. So a dead neighbour is still found soon.
+
+| three robots, 30 s of delay | settled after, in delays: median, worst | most bytes on a link by 480 s |
+| --- | --- | --- |
+| before, 20 seeds | 13.5, 16.5 | 70 kB |
+| the link only stays in the routes (`../slow-link-only-up.patch`), 10 seeds | 13.5, 16.5 | 71 kB |
+| **the handshake sets the patience,** 20 seeds | 9.5, 13.5 | 36 kB |
+
+**Tests.** `test_a_slow_link_stays_in_the_routes_and_wastes_no_trip` and `test_a_long_handshake_on_a_quick_link_holds_nothing_up`.
