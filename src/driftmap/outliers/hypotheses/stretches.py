@@ -327,7 +327,7 @@ class _Graph(NamedTuple):
         return None
 
     def unvouched(self, groups: list[tuple[Ints, Ints]]) -> Ints:
-        """The first of each long, unchecked stand, and the outermost of what agreeing closures fail by.
+        """The first of each stand that nothing checks, and the outermost of what agreeing closures fail by.
 
         A robot has far more often parked than ridden a lift, and such closures are mostly one false run. But
         nothing bounds the error if it is otherwise.
@@ -336,7 +336,6 @@ class _Graph(NamedTuple):
         stands = self.stretches[self.stands]
         if len(stands):
             stands = stands[forest.bridges(len(self.part), *self.links)[self.stands]]
-            stands = ints(at for at in stands.tolist() if not problem.claims[at].is_pause)
         found = [stands[~np.isin(problem.anchor[stands], problem.end_node[problem.end_start[stands]])]]
         for group, sides in () if growth.exhausted else groups:
             is_across = np.not_equal(*self.part[sides]) & growth.candidates.closure[group]
