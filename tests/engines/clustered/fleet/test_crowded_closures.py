@@ -4,8 +4,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.evidence import relics
-from driftmap.engines.clustered.wire.letters import CHANNELS, Ask, Restated, decode
-from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, Odometry, PosePrior
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, demo, renumbered
@@ -74,10 +72,3 @@ def test_a_crowds_records_are_not_all_read_again_whenever_one_is_replaced(monkey
     table = Table(demo(3, duration_s=35, **{"mine.length_m": 40, "rates.closures_per_min": 900})).rest()
     table.assert_exact()
     assert sum(read) < 6 * table.total("raw_records")
-
-
-def test_a_throng_is_agreed_in_one_round():
-    table = Table(convoy(4, 500, 400, among=500, within=30)).rest()
-    table.assert_exact()
-    bodies = (letter.body for letter in table.letters if letter.channel == CHANNELS[2])
-    assert sum(isinstance(x, Ask | Restated) for body in bodies for x in decode(GROUPS[2], body)) < 1.1 * 400

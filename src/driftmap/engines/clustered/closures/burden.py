@@ -21,8 +21,7 @@ from driftmap.gaussian import regular
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.system.shelf import Shelf
 
-HOPELESS = 5 * MOST_SHARE  # By a guess. Promoting is right in any case, so this only saves letters.
-_THRONG = 100  # Closures with ends in one window. An ordinary piece has a dozen.
+_HOPELESS = 5 * MOST_SHARE  # By a guess. Promoting is right in any case, so this only saves letters.
 _EVERY = 8  # Poses.
 _PAGE_POSES, _REMEMBERED = 512, 2000  # Closures of one page. A crowd is over its share long before.
 
@@ -62,15 +61,15 @@ class Site:
         bends = root @ shape @ self.sigmas
         return root @ shape - bends @ np.linalg.pinv(fixed, rcond=1e-6) @ shape[is_named]
 
-    def likely_shares(self, free: Window, places: Ints, named: Floats, noises: Floats) -> Floats:
-        """Those closures' S among themselves, if each peer follows the tags as this path does there."""
+    def is_hopeless(self, free: Window, places: Ints, named: Floats, noises: Floats) -> Bools:
+        """Which closures are far over their share, if each peer follows the tags as this path does there."""
         group = free.group
         nearest = KDTree(free.means[:, : group.dim]).query(named[:, : group.dim])[1]
         ours, theirs = (
             group.adjoint(group.between(named, free.means[at])) @ free.gains[at] for at in (places, nearest)
         )
         bends = regular.solve(noises, theirs - ours) @ self.sigmas
-        return along_own_bends(bends, bends)
+        return along_own_bends(bends, bends) > _HOPELESS
 
 
 class _Load(NamedTuple):
@@ -112,17 +111,6 @@ class Burden:
         bends = every.reshape(*every.shape[:2], -1) @ site.sigmas
         own = bends[: len(roots)]
         return along_own_bends(own, bends), np.linalg.eigvalsh(own @ own.mT)[:, -1].clip(min=0)
-
-
-def is_throng(shares: Floats, undecided: int, promoted: int, terms: int) -> bool:
-    """Whether all the new closures of a window are promoted, given their likely S and the ends that it has.
-
-    Most would be anyway, since peers report as many again, so nearly every pose is a pin. A term saves no pin
-    there. It costs rounds of letters for all the ends around it, and each round their conditionals.
-    """
-    return len(shares) + undecided + promoted >= _THRONG and (
-        2 * shares.max() > MOST_SHARE or promoted > terms
-    )
 
 
 def along_own_bends(some: Floats, every: Floats) -> Floats:

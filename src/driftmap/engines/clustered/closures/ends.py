@@ -199,7 +199,6 @@ class Ends:
             self._idle_with.update(rows["peer"][rows["idle"]].tolist())
         self._unsaved: set[int] = set()
         self._stale: set[int] = set()
-        self.strong: set[Key] = set()  # Those that this life knows to be too strong for terms.
 
     def blank(self, size: int) -> Rows:
         return np.zeros(size, self._type)

@@ -1,6 +1,6 @@
 """The forces on a robot's own poses: a function of the messages that it keeps, and of the evidence."""
 
-from collections.abc import Callable, Set
+from collections.abc import Callable
 from typing import BinaryIO, NamedTuple
 
 import numpy as np
@@ -10,9 +10,7 @@ from driftmap.engines.clustered.closures.ends import (
     PAGE_POSES,
     Cavities,
     Ends,
-    Key,
     Rows,
-    keys_of,
     matrices_of,
     numbers_of,
     turns_of,
@@ -81,16 +79,13 @@ def unsure_shifts(robot: int, rows: Rows, believed: Standing, can_reach: Callabl
     return shifts
 
 
-def are_felt(robot: int, rows: Rows, found: Cavities, believed: Standing, strong: Set[Key]) -> Bools:
+def are_felt(robot: int, rows: Rows, found: Cavities, believed: Standing) -> Bools:
     """Which ends have drifted so far that an answer feels it.
 
     A promoted closure's force is solved for with the map. Its cavity only moves the forces of the others
     around it, by their share of the stiffness there. The other path is taken to be like this one.
-    The `strong` ones are as good as promoted.
     """
     pulls, bears = standing(robot, rows, believed)
-    undecided = rows["heard"] & ~rows["idle"] & ~pulls
-    pulls[undecided] = [key in strong for key in keys_of(rows[undecided])]
     is_raw = pulls & ~bears
     if not (is_raw & found.stale).any():
         return found.stale
