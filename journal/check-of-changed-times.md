@@ -4,6 +4,8 @@ By a checker, a model, who wrote none of the changes. It covers the commits up t
 
 ## Refused
 
+After the check, the authors undid or mended all four.
+
 **`protection_m` now doubts only stands of 8 s or more** (b4ac912). The reason given is that no lift is quicker, but odometry can also freeze while the vehicle drives on. In these runs in virtual time, it gave only noise for some seconds in a tunnel with no tags:
 
 | frozen for | speed, m/s | last pose off by, m | level at b786bef | level now, m |

@@ -32,13 +32,13 @@ None of these has been traced, and most were seen once or only read.
 - The quick pose does not cover an abrupt spin with no tag in view.
 - A clone that drives on takes a parked original's id. `left_out` still lists `seq`s that count under a new id.
 - A larger fleet with a wrong tag size may use up the searches' allowance, and stall. One robot in six took 45% of it.
-- A slippery floor is slow because each solve drafts many pieces of path again, in `Path.drafts`, and not because of the search for outliers.
-- `export` waits 120 s for a robot that is paused on another machine.
-- The audit skips any leg for which `clearance` raises `InputError`, so a client that refused every leg would go unjudged.
 - In three recorded runs with true data, a status listed a conflict with no rival for some seconds. Each time it named a robot that stopped or reversed in that run.
 - After a restart in a fleet with closures and a lost disk, a robot was four times still `catching_up` when the tester stopped waiting, 10 to 20 s later. The cores were busy.
-- By reading, bags drop off-diagonal covariances, `Grid.taken` ignores offsets of height, and jittery odometry may pass for two publishers. A bag with one corrected and one moved mount gets a single verdict.
-- Detections that are broadcast again on a timer have counted repeatedly, and two detectors' lists have shared tags' ids.
+- By reading, a bag with one corrected and one moved mount gets a single verdict. Stamps that jitter by 5 ms widen its odometry's noise 18 times.
+- With a robot's stop seen 0.3 s later, schedule 81386 of `second-lives` ends stalled over one closure. With throngs promoted whole, 130160 gave a `protection_m` of 0.095 mm for 0.313.
+- While its disk hangs, a robot's radio stops, yet its status lists its peers.
+- A late log that is added to a stopped further shift is refused as a repeat. `run.json`'s command for a shift in place would start another.
+- Machines whose recordings differ only after 100 values, or only in links, may still join.
 - A `rename --from` that was 50 too high left those measurements out.
 - A spin among position fixes cost a true fix, at 8.4 sigma. A moved tag with a false step was 32 sigma off. Before slips were covered by solving, those were 2.8 and 16.
 - Swapped labels with a rough camera gave sigmas of 33 m. A spin whose sightings came 20 s late disputed three sound tags.

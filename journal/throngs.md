@@ -23,7 +23,13 @@ Now 100 closures in a window are promoted together, unless the ground is firm an
 - **A kernel for cavities that makes no arrays** (`cavities-in-place.patch`). Its helpers count no references and return arrays, which corrupted the heap. With fewer rounds it was not needed.
 - **Wrong guess:** that the kernel's loops over tuples were its cost. Writing them out took it from 39 to 35 ms.
 
+## Why the last two rows were undone
+
+The whole suite showed four new failures. A fleet that was upgraded from 0.2 never settled, and schedule 130160 gave a `protection_m` of 0.095 mm for 0.313. Both came with the third row.
+The first went away when pages that await a look no longer counted as work. Engines that had been behind promoted 208 closures for 100, and a test of 600 closures had no term left to check.
+The code is [a patch](throngs.patch). Only the bounded review of relics and the drags' means remain.
+
 ## What is left
 
-On real processes B settled in 33.7 s, where it took 78.6 s before throngs were promoted whole. Six robots shared five cores with other work in both runs. It has not been run with a core each, so the 30 s is not shown.
+With that patch, on real processes B settled in 33.7 s, where it took 78.6 s before throngs were promoted whole. Six robots shared five cores with other work in both runs. It has not been run with a core each, so the 30 s is not shown.
 Twenty robots with 500 closures a minute each settled in 20 s of virtual time, with 17 s of CPU each after the stop. Hours apart are [not mended](bugs/bug-rejoin-after-hours.md).

@@ -10,6 +10,6 @@ Their rounds only agreed [a pull](bug-promoted-pull.md) that no weak closure was
 
 **What was not enough.** Promoting early, alone. The evidence was whole in time, but the rounds went on, and the robots were not settled.
 
-**Left.** A weak closure's force is frozen in its term, so it needs its rounds. In the third schedule 130 weak ones lie among 400 strong ones, and each round is 13 kB each way, or 5 s of that link. It missed the 30 s until [throngs](../throngs.md) were promoted whole, and closures that are known to be strong caused no more rounds.
+**Left.** A weak closure's force is frozen in its term, so it needs its rounds. In the third schedule 130 weak ones lie among 400 strong ones, and each round is 13 kB each way, or 5 s of that link. It misses the 30 s. Promoting [throngs](../throngs.md) whole mended that, but broke other things and was undone.
 
 **Tests.** `tests/virtual/test_thin_links.py`.

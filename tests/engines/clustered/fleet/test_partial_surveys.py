@@ -74,6 +74,7 @@ def half_surveyed(seed, false_count):
         (51, 1),
         (144, 2),
         pytest.param(77, 1, marks=open_bug(REJECTED, "two placings tie, and then every survey goes")),
+        pytest.param(19, 2, marks=open_bug(REJECTED, "two false surveys cost three true ones")),
     ],
 )
 def test_true_ones_are_kept_where_only_lone_sightings_hold_some_of_their_tags(seed, false_count):
