@@ -11,6 +11,7 @@ its neighbours', as a difference of such numbers, and later columns multiply wha
 **Wrong guesses.** I first suspected a term that subtracts, applied in the wrong frame. But the error changed with every unrelated measurement, as only rounding does. My first test had a nearly straight chain, which hardly swings, and showed nothing.
 
 **Fix.** Columns that touch a made-up pose are found by solving, and the recursion goes on from those. That serves axles too.
+Products such as J Σ Jᵀ are then made from the factor alone, at a solve each. Taking them from the solved columns gave schedule 5113 a null `protection_m`. The cost in a large map was not measured.
 
 **Not chosen.** A tighter tie on the roll has bent paths before. Solving wherever the recursion cancels many digits would, by estimate, take in every pose of a long raw path.
 

@@ -75,7 +75,8 @@ class Covariance:
         return self._projected(np.arange(len(slots) + 1) * slots.shape[1], picks)
 
     def _projected(self, groups: Ints, matrix: Sparse) -> Floats:
-        is_selected = len(groups) > MANY_GROUPS or "_selected" in vars(self)
+        """A front may take in a vague triple, whose blocks would again cancel."""
+        is_selected = (len(groups) > MANY_GROUPS or "_selected" in vars(self)) and not len(self._vague)
         selected = self._selected if is_selected else self._lower[:0]
         return _projected(self.pattern, self._lower, selected, groups, matrix)
 
