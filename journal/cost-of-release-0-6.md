@@ -78,3 +78,14 @@ The cause is not known. These speak against the new verdicts:
 - The radio relays and feeders, whose code had not changed, took 2.5 ms a robot-second, against 1.9 in the earlier run. So the machine was slower, or full cores slowed each other.
 
 But a cost that shows only with 400 robots, or with this seed, would escape the first two. Running 85dd155d on the same seed and machine would tell, and was not done.
+
+## After the fixes to overload
+
+Seed 52741 ran alternately, with 200 robots for 60 s on 32 idle cores. All six runs kept all five promises.
+
+| commit | settled, s | CPU, ms a robot-s | sent, kB a robot-s | peak memory p50, MB |
+| --- | --- | --- | --- | --- |
+| 85dd155d | 9.3, 8.4, 9.4 | 43.1, 40.8, 39.7 | 7.20, 7.08, 7.06 | 48, 49, 49 |
+| bd4bd4a1 | 9.6, 9.2, 8.6 | 43.6, 40.8, 40.1 | 7.22, 7.19, 7.23 | 56, 56, 56 |
+
+The main job ran once more with seed 39418, for 10 minutes and on another machine. It settled in about 50 s. In each two minutes, robots took 48, 46, 55, 59 and 66 ms a robot-second, so a whole shift would probably fill the cores again.
