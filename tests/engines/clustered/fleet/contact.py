@@ -47,7 +47,8 @@ def moments(fleet, robot, donor, seed, sums_last=False, with_standby=False):
             engine.add_sums(ours.sums.add(new))
         elif change := ours.put(Held(new.record, new.life, new.stop)):
             engine.absorb(change)
-        engine.step(fleet.now_s, Reach({robot: 0}))
+        out = engine.step(fleet.now_s, Reach({robot: 0}))
+        fleet.hosts[robot].disk.write_notes(out.notes, out.sync)
         if not with_standby:
             drop_standby(fleet, robot)
         yield fleet.snapshot(robot)

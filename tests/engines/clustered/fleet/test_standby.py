@@ -5,11 +5,11 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.belief import standby
 from driftmap.engines.clustered.wire import kept
 from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, lost, moments
 from tests.engines.clustered.fleet.test_mishaps import located
 from tests.engines.clustered.fleet.test_receipts import OWNER, twice_summed
-from tests.open_bugs import open_bug
 
 
 def before_the_contact(listener):
@@ -53,11 +53,20 @@ def test_a_robot_whose_contact_ends_there_drives_on_with_all_that_it_had():
     assert table.status(1).state == "stalled"
 
 
-@open_bug("evidence is lost", "the archive has the sum that displaces it, and no receipt")
-def test_nor_does_a_restart_after_half_a_contact_cost_anything():
+@pytest.mark.parametrize("poses", [20, 800])
+def test_nor_does_a_restart_after_half_a_contact_cost_anything(poses):
     table, had = after_half_a_contact()
-    table.give(1, located(20, 1))
+    table.give(1, located(poses, 1))
     table.run_for(10.0)
-    table.reboot(1)
+    snapshots = [had, table.snapshot(1)]
+    for _ in range(2):
+        table.reboot(1)
+        table.run_for(10.0)
+        snapshots.append(table.snapshot(1))
+    assert not any(lost(*pair) for pair in pairwise(snapshots)), "evidence is lost"
+    assert_each_is_right(snapshots, table.logs)
+    assert table.status(1).state == "stalled"
+    table.heal()
     table.run_for(10.0)
-    assert not lost(had, table.snapshot(1)), "evidence is lost"
+    assert not lost(snapshots[-1], table.rest().snapshot(1))
+    assert not any(key.startswith(standby.NOTE) for key in table.hosts[1].disk.notes())

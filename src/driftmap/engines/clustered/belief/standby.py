@@ -4,72 +4,86 @@ Two lives' tellings of one path meet as many messages, in any order. A sum that 
 displaces terms that have more than it does. So each belief leaves a copy of what it was made from. If the
 next lacks any of its measurements, queries are answered from that copy and the robot's whole log.
 
-Steps always go by the newest belief, so this changes nothing that is sent.
+Steps always go by the newest belief, so this changes nothing that is sent. If the contact ends while the copy
+is in use, it goes into the notes, since the archive has only the newest version of each sum.
 """
 
-from collections.abc import Callable
-from copy import copy
+from collections.abc import Callable, Mapping
+from functools import cache
 from math import inf
-from typing import Any, TypeVar
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
 
 from driftmap.engines.clustered.belief.believing import Outlook
 from driftmap.engines.clustered.belief.flaws import Flaws
+from driftmap.engines.clustered.belief.stock import Stock
+from driftmap.engines.clustered.belief.used_before import UsedBefore
 from driftmap.engines.clustered.issuing.losses import GRACE_S
-from driftmap.engines.clustered.path.issued import Issued, overlap
+from driftmap.engines.clustered.path.issued import overlap
 from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
 from driftmap.engines.clustered.sums.delivery import MOST_UNSUMMED
-from driftmap.engines.clustered.sums.held import HeldSum
 from driftmap.engines.clustered.sums.unsealing import ROUND_S
 
-T = TypeVar("T")
+NOTE = b"standby"
 Solve = Callable[[], Outlook | None]  # None if the robot's log has ceased to count since, or begun to.
 
 
-def detached(part: T) -> T:
-    """A copy with containers of its own, so that later news leaves it alone."""
-    twin = copy(part)
-    vars(twin).update({name: _copied(value) for name, value in vars(part).items()})
-    return twin
+class Frozen(NamedTuple):
+    solve: Solve
+    stock: Stock
 
 
-def _copied(value: Any) -> Any:
-    if isinstance(value, dict):
-        twin = value.copy()
-        if isinstance(next(iter(value.values()), None), dict | set | HeldSum):
-            twin.update({key: _copied(each) for key, each in value.items()})
-        return twin
-    if isinstance(value, HeldSum):
-        return value.as_it_is()
-    return value.copy() if isinstance(value, set | list | Coverage | Issued) else value
+class _Note(msgspec.Struct, array_like=True):
+    stock: bytes
+    used: list[list[int]]
+    logged: int
+    outcasts: frozenset[int]
 
 
 class Standby:
     """It gives way once waiting can't help, since a group must come to agree."""
 
-    def __init__(self, robot: int, freeze: Callable[[], Solve]) -> None:
-        """`freeze` gives a way to solve later from what is held now."""
-        self._robot, self._freeze = robot, freeze
-        self._solve: Solve | None = None
+    def __init__(
+        self,
+        robot: int,
+        dim: int,
+        notes: Mapping[bytes, bytes],
+        freeze: Callable[[], Frozen],
+        thaw: Callable[[bytes], Frozen],
+    ) -> None:
+        """`freeze` gives a way to solve later from what is held now, and `thaw` from a noted stock."""
+        self._robot, self._freeze, self._key = robot, freeze, NOTE + bytes([dim])
+        self._frozen: Callable[[], Frozen] | None = None
         self._used, self._logged = Coverage(), -1  # The log ended there when it was frozen.
         self._outlook: Outlook | None = None
         self.owners: set[int] = set()  # Those of whom the newest belief has less. If any, it is in use.
+        self.used_before = UsedBefore()
         self._due_s = self._rested_s = inf
+        if self._key in notes:
+            note = msgspec.msgpack.decode(notes[self._key], type=_Note)
+            self._frozen, self._logged = cache(lambda: thaw(note.stock)), note.logged
+            self._used = Coverage.of(rows := np.array(note.used, dtype=np.int64).reshape(-1, 3))
+            self.used_before = UsedBefore(rows, note.outcasts)
+        self._noted: object = self._frozen  # The one that the notes have.
 
     @property
     def has_given_way(self) -> bool:
-        return self._solve is None
+        return self._frozen is None
 
     def note(self, flaws: Flaws, logged: int) -> None:
         """Of each new belief."""
         dropped, self._outlook = flaws.dropped.items(), None
         self.owners = {owner for owner, gone in dropped if overlap(gone, self._used.ranges(owner)).any()}
         if not self.owners:
-            self._solve, self._used, self._logged, self._due_s = self._freeze(), flaws.used, logged, inf
+            frozen = self._freeze()
+            self._frozen, self._used, self._logged, self._due_s = lambda: frozen, flaws.used, logged, inf
 
     def outlook(self) -> Outlook | None:
         """None unless it is in use."""
-        if self.owners and self._solve and not self._outlook:
-            outlook = self._solve()
+        if self.owners and self._frozen and not self._outlook:
+            outlook = self._frozen().solve()
             if outlook and not len(without_rows(self._used.rows(), outlook.flaws.used.rows())):
                 self._outlook, self._used = outlook, outlook.flaws.used
             else:
@@ -92,6 +106,17 @@ class Standby:
             self.give_way()
         return self._rested_s if now_s < self._rested_s else inf
 
+    def take_notes(self, is_alone: bool) -> dict[bytes, bytes | None]:
+        """In company the rest comes within moments, and every robot of a fleet would write its whole map."""
+        if self._noted is self._frozen:
+            return {}
+        if self._frozen and self.owners and is_alone:
+            self._noted, stock = self._frozen, self._frozen().stock
+            note = _Note(stock.to_bytes(), self._used.rows().tolist(), self._logged, stock.holdings.outcasts)
+            return {self._key: msgspec.msgpack.encode(note)}
+        was_noted, self._noted = self._noted, None
+        return {self._key: None} if was_noted else {}
+
     def give_way(self) -> None:
         """The newest belief is given, whatever it lacks."""
-        self._solve, self._used, self._outlook, self.owners = None, Coverage(), None, set()
+        self._frozen, self._used, self._outlook, self.owners = None, Coverage(), None, set()

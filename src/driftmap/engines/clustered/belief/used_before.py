@@ -14,9 +14,9 @@ class UsedBefore:
     Two things leave on purpose: a life that is cast out, and a pull of release 0.2 that has gone stale.
     """
 
-    def __init__(self) -> None:
-        self._ever = self._pulls = NO_ROWS
-        self._outcasts: Set[int] = frozenset()
+    def __init__(self, rows: Ints = NO_ROWS, outcasts: Set[int] = frozenset()) -> None:
+        """An earlier life may have left word of what it used, given those outcasts."""
+        self._ever, self._pulls, self._outcasts = rows, NO_ROWS, outcasts
 
     def dropped_by(self, used: Coverage, outcasts: Set[int], relics: Iterable[Item]) -> dict[int, Ints]:
         """Takes note of what a new belief uses. Returns the earlier ranges that it lacks, by owner."""
