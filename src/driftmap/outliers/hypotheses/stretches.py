@@ -80,7 +80,7 @@ def rivals_of(growth: Growth) -> tuple[list[Rival], Ints]:
     links = part[np.stack([problem.anchor[stretches], problem.end_node[ends]])]
     graph = _Graph(growth, part, stretches, links, are_stands(growth, ends))
     groups = [*_agreeing(growth)]
-    return [*graph.in_loops(), *graph.against_all(groups)], graph.unvouched(groups)
+    return [*graph.in_loops(), *graph.against_all(groups)], graph.unvouched(groups, are_halts(growth, ends))
 
 
 def giving(solution: Solution, series: Ints, opposed: Ints) -> list[Strained]:
@@ -185,12 +185,22 @@ def _steps_so_far(growth: Growth) -> Ints:
 
 def are_stands(growth: Growth, ends: Ints) -> Bools:
     """Whether each has crept, by less than a sigma a step. In a loose pose graph a stride is less too."""
+    return _have_crept(growth, ends, growth.problem.group.dof)
+
+
+def are_halts(growth: Growth, ends: Ints) -> Bools:
+    """The same by the wheels alone."""
+    return _have_crept(growth, ends, growth.problem.group.dim)
+
+
+def _have_crept(growth: Growth, ends: Ints, axes: int) -> Bools:
     given, group = growth.backbone.given, growth.problem.group
-    moves = group.difference(group.identity(), growth.backbone.ends.value[ends])
-    squares = (times(roots_of(growth.state.solution, given.end_claim[ends]), moves) ** 2).sum(axis=1)
+    moves = group.difference(group.identity(), growth.backbone.ends.value[ends])[:, :axes]
+    roots = roots_of(growth.state.solution, given.end_claim[ends])[..., :axes]
+    squares = (times(roots, moves) ** 2).sum(axis=1)
     steps = ints(given.claims[at].steps for at in given.end_claim[ends].tolist())
     creeps = np.linalg.norm(moves[:, : group.dim], axis=1) < _CREEP_M * steps
-    return creeps & (squares < gate(group.dof, 0.02) + steps)
+    return creeps & (squares < gate(axes, 0.02) + steps)
 
 
 def _are_anchored(growth: Growth, among: Ints) -> Bools:
@@ -326,16 +336,15 @@ class _Graph(NamedTuple):
                 return Rival(cut, series, stated, price, least, doubts, self._unchecked(cut), scale)
         return None
 
-    def unvouched(self, groups: list[tuple[Ints, Ints]]) -> Ints:
-        """The first of each stand that nothing checks, and the outermost of what agreeing closures fail by.
+    def unvouched(self, groups: list[tuple[Ints, Ints]], halts: Bools) -> Ints:
+        """The first of each halt that nothing checks, and the outermost of what agreeing closures fail by.
 
-        A robot has far more often parked than ridden a lift, and such closures are mostly one false run. But
-        nothing bounds the error if it is otherwise.
+        A robot has far more often parked than ridden a lift or stuck, and such closures are mostly one false
+        run. But nothing bounds the error if it is otherwise.
         """
         growth, problem = self.growth, self.growth.problem
-        stands = self.stretches[self.stands]
-        if len(stands):
-            stands = stands[forest.bridges(len(self.part), *self.links)[self.stands]]
+        lasts = problem.end_node[problem.end_start[self.stretches]]
+        stands = self.stretches[self._unexplained(halts | self.stands, lasts)]
         found = [stands[~np.isin(problem.anchor[stands], problem.end_node[problem.end_start[stands]])]]
         for group, sides in () if growth.exhausted else groups:
             is_across = np.not_equal(*self.part[sides]) & growth.candidates.closure[group]
@@ -343,6 +352,16 @@ class _Graph(NamedTuple):
             if is_across.sum() > 1 and (parting := self._parting(parts, anywhere, may_be_many=False)):
                 found.append(self.stretches[parting[1][[0, -1]]])
         return np.unique(np.concatenate(found))
+
+    def _unexplained(self, halts: Bools, lasts: Ints) -> Bools:
+        """Those that nothing checks, but for pauses. An owner can tell one only once it is over."""
+        if not halts.any():
+            return halts
+        problem = self.growth.problem
+        is_pause = np.array([problem.claims[at].is_pause for at in self.stretches.tolist()])
+        links = np.stack([problem.anchor[self.stretches], lasts])[:, halts | is_pause]
+        run = forest.joined(np.arange(problem.node_count), *links)[lasts]
+        return halts & ~np.isin(run, run[is_pause]) & forest.bridges(len(self.part), *self.links)
 
     def _is_lift(self, rival: Rival) -> bool:
         """Up is the frame's z, or the robot's own."""

@@ -62,6 +62,7 @@ class Piece:
     unsure_after: int | None = None  # And then the poses from the next to its anchor may be `unsure`.
     goes_on: bool = False  # Whether it follows a pose to which a step leads.
     is_among_sums: bool = False  # A sum has one of its tags, so its ground is stiff.
+    is_pause: bool = False  # As in a `Claim`.
 
 
 def draft(piece: Piece) -> Draft:
@@ -69,9 +70,10 @@ def draft(piece: Piece) -> Draft:
     seq = min([*cover.ranges[:1, 0].tolist(), *(single.seq for single in piece.singles)], default=0)
     ticks = int(cover.taken_s * rounding.TICKS_PER_S)
     back = [piece.first - pose for pose in (piece.checked_from, piece.unsure_after) if pose is not None]
+    flags = (factor is not None) + 2 * bool(piece.calibration) + 4 * piece.goes_on + 8 * piece.is_pause
     columns: list[Ints | list[int]] = [
         [ticks, *(number for pose, step in piece.ties for number in (pose - piece.first, step - seq))],
-        [piece.checksum, seq, (factor is not None) + 2 * bool(piece.calibration) + 4 * piece.goes_on, *back],
+        [piece.checksum, seq, flags, *back],
         rounding.gaps(cover.ranges - seq),
         rounding.gaps(cover.rejected - seq),
     ]
@@ -124,6 +126,8 @@ def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> 
         singles.statement(group, owner, single, taken_s, calibration) for single in measured
     ]
     said = [_going_on(statement, first) for statement in said] if flags & 4 else said
+    if flags & 8:
+        said = [replace(x, claim=x.claim and replace(x.claim, is_pause=True)) for x in said]
     ties = tuple((first + pose, seq + step) for pose, step in ticks[1:].reshape(-1, 2).tolist())
     return [replace(statement, ties=ties) for statement in said] if ties else said
 
