@@ -77,6 +77,6 @@ def test_a_stop_that_is_too_short_for_a_lift_leaves_the_level_bounded(dim, hz, p
 
 
 @open_bug("the level is null", "a vehicle in a cage posts the same log")
-def test_so_does_a_longer_one():
+def test_so_does_a_long_stop():
     level_m, _ = level_and_miss_m(blind_drive(0, [go(35, 3), stop(10), go(5, 3)], 5))
     assert level_m is not None, "the level is null"
