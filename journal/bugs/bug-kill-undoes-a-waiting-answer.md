@@ -9,6 +9,8 @@ after the answer, and in none of 4 with no other query.
 **Cause.** The [earlier fix](bug-heard-evidence-lost.md) saves the archive in a query's own hand-over. But `Worker._answer_one` skips that hand-over if any other has come since the query
 was asked, and a step's hand-over saves nothing. So the answer uses what the step was given, which stays in memory for up to 4 s. `InlineRobot` always saves, so no schedule can show it.
 
-**Fix.** None yet. A query could skip its hand-over only if the last one was saved.
+**Fix.** A query that shares a step's hand-over now saves the archive first. It still takes no newer events, so it shares that step's solve.
+
+**Cost.** One more write of the archive for each step that a query waits behind.
 
 **Test.** `test_a_kill_undoes_no_answer_that_waited_behind_another`.

@@ -10,7 +10,7 @@ from driftmap.model.beliefs import Progress
 from driftmap.robot.queries import PosesQuery, SnapshotQuery
 from driftmap.robot.sqlite_disk import SqliteDisk
 from driftmap.robot.worker import BackThread, Worker
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 from tests.robot.test_front import run, started
 from tests.robot.toy import body, prior
 
@@ -25,7 +25,7 @@ def hear(robot, peer, clock):
             peer.receive(datagram, clock.steady_s)
 
 
-@open_bug_with_control("a kill undid", "a step's hand-over serves a query, and does not save the archive")
+@with_control
 def test_a_kill_undoes_no_answer_that_waited_behind_another(tmp_path, trigger):
     with closing(SqliteDisk(tmp_path / "running", 0)) as disk:
         robot, peer = started(disk), started(robot=1)

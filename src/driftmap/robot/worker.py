@@ -104,7 +104,7 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self.disk, self.loans = DiskThreads(), Loans()
         self._waiting: dict[Query, _Waiting] = {}
-        self._handovers = 0
+        self._handovers, self._is_saved = 0, True  # The second is of the last hand-over.
         self._handed_version = front.belief_version
         self._cache: dict[Query, Answer] = {}  # Answers as of `_handed_version`.
         self._nap: asyncio.Future[None] | None = None
@@ -209,7 +209,7 @@ class Worker:
             timer.cancel()
 
     async def _step(self, now_s: float) -> None:
-        inbox = self._front.take_inbox(now_s)
+        inbox, self._is_saved = self._front.take_inbox(now_s), False
         self._note_handover()
         draft = await self._thread.run(partial(self._back.think, inbox, now_s))
         took_s = self._account("step", now_s)
@@ -243,9 +243,9 @@ class Worker:
         query = oldest if in_turn else query
         waiting, inbox = self._waiting.pop(query), None
         # One hand-over serves every query that was asked before it, so a flood shares its solves.
-        if waiting.handovers == self._handovers:
+        if (is_behind := waiting.handovers == self._handovers) or not self._is_saved:
             try:
-                inbox, now_s = await self._events(), self._clock.steady_s
+                inbox, now_s = await self._saved_events(is_behind), self._clock.steady_s
             except DamagedArchiveError:
                 waiting.reply.set_result(Refusal(503, RESTARTING))
                 raise
@@ -262,12 +262,16 @@ class Worker:
         if in_turn:
             self._smallest_until_s = now_s + 2 * took_s
 
-    async def _events(self) -> Inbox:
+    async def _saved_events(self, takes_new: bool) -> Inbox | None:
+        """Saves all that the back has been given, so that a kill can't undo an answer."""
+        inbox = None
         async with self.loans.alone():
             if self._front.exchange.has_changed:
                 await self.disk.run(self._front.exchange.save)
-            inbox = self._front.take_events()
-            self._note_handover()
+            self._is_saved = True
+            if takes_new:
+                inbox = self._front.take_events()
+                self._note_handover()
         return inbox
 
     def _note_handover(self) -> None:
