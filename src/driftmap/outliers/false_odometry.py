@@ -67,7 +67,7 @@ def select_despite_odometry(problem: Problem) -> Selection:
         Conflict(x.kept, tuple(given[y.name] if y.is_broken else y for y in x.rejected))
         for x in best.conflicts
     )
-    return replace(best, conflicts=[*listed])
+    return replace(best, conflicts=[*listed]) if best.conflicts else best  # A copy loses its caches.
 
 
 def _frames(selection: Selection) -> int:

@@ -29,7 +29,7 @@ from driftmap.gaussian.calibration import (
     Stretch,
     likely_errors,
 )
-from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, owners, runs
@@ -287,34 +287,44 @@ class Miscalibration:
 
     @cached_property
     def samples(self) -> Floats:
-        """Columns for the noise that is not stated.
+        """Columns for the noise that is not stated: one for each source, or random blends if those are more.
 
         Steps move each row of a table much by itself, and as far as gives its η the variance that it states.
         """
-        problem, random = self._solution.problem, np.random.default_rng(0)
-        if not (self._noisy or self._excess.any()):
+        problem, rows = self._solution.problem, np.flatnonzero(self._excess)
+        if not (self._noisy or len(rows)):
             return self.moves[:, :0]
         weights, squares = 1 / np.where(self._diagonal > 0, self._diagonal, np.inf), self._upper.power(2)
         gains = squares @ weights + squares.T @ weights - self._diagonal
         sigmas = (self._excess / np.where(gains > 0, gains, np.inf))[:, None] ** 0.5
-        pulls, starts = (
-            self._pull(sigmas * random.standard_normal((len(sigmas), _SAMPLES))),
-            problem.numbers.coordinate_start,
-        )
-        for n, excess in self._noisy.items():
-            factor = problem.claims[n].factor
-            assert factor
-            root = factor.root.T if factor.shakes is None else factor.root.T @ factor.shakes
-            pulls[starts[n] : starts[n + 1]] = (
-                excess**0.5 * root @ random.standard_normal((root.shape[1], _SAMPLES))
-            )
-        loads = self._jacobian.T @ (pulls * self._used[:, None])
-        return self._solution.sigma.times(loads) / _SAMPLES**0.5
+        roots = {n: excess**0.5 * _noise_root(problem.claims[n]) for n, excess in self._noisy.items()}
+        sizes = [len(rows), *(root.shape[1] for root in roots.values())]
+        of_rows, *of_claims = np.split(_blends(sum(sizes)), np.cumsum(sizes)[:-1])
+        offsets = np.zeros((len(sigmas), of_rows.shape[1]))
+        offsets[rows] = sigmas[rows] * of_rows
+        pulls, starts = self._pull(offsets), problem.numbers.coordinate_start
+        for (n, root), blends in zip(roots.items(), of_claims, strict=True):
+            pulls[starts[n] : starts[n + 1]] = root @ blends
+        return self._solution.sigma.times(self._jacobian.T @ (pulls * self._used[:, None]))
 
     def _pull(self, offsets: Floats) -> Floats:
         """Λ times each column."""
         offsets, used = offsets * self._used[:, None], self._used[:, None]
         return (self._upper @ offsets + self._upper.T @ offsets - self._diagonal[:, None] * offsets) * used
+
+
+def _noise_root(claim: Claim) -> Floats:
+    """Of the covariance of its η."""
+    factor = claim.factor
+    assert factor
+    return factor.root.T if factor.shakes is None else factor.root.T @ factor.shakes
+
+
+def _blends(sources: int) -> Floats:
+    """Columns B with B Bᵀ = I, or nearly."""
+    if sources <= _SAMPLES:
+        return np.eye(sources)
+    return np.random.default_rng(0).standard_normal((sources, _SAMPLES)) / _SAMPLES**0.5
 
 
 def _of_hindsights(solution: Solution, bias: Floats) -> Floats:
