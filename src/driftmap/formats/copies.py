@@ -11,6 +11,7 @@ from driftmap.geometry import Group
 
 SAME_VALUE = 2e-5  # Two copies of a value may each be rounded to six digits.
 _SAME_SIGMAS = 0.05
+_ROUNDED_SIGMAS = 0.25  # Two measurements of a pose are this near about once in a thousand times.
 _PLACES = range(3, 6)  # A program may also save fewer decimal places.
 
 
@@ -42,7 +43,9 @@ def _copies(edges: list[Edge], group: Group) -> Iterator[tuple[Edge, Edge]]:
     values = [
         edge.value if edge.first == edges[0].first else group.inverse(np.array(edge.value)) for edge in edges
     ]
-    cell_m = max(2 * SAME_VALUE * (1 + max(math.hypot(*value) for value in values)), 10.0 ** -_PLACES[0] / 2)
+    is_mixed = any(edge.first != edges[0].first for edge in edges)
+    share = max(_rounding(edge.value) for edge in edges) if is_mixed else SAME_VALUE
+    cell_m = max(2 * share * (1 + max(math.hypot(*value) for value in values)), 10.0 ** -_PLACES[0] / 2)
     cells: dict[tuple[float, float], list[Edge]] = defaultdict(list)
     for edge, value in zip(edges, values, strict=True):
         x, y = value[0] // cell_m, value[1] // cell_m
@@ -66,6 +69,12 @@ def _is_rounded(one: Sequence[float], other: Sequence[float]) -> bool:
     )
 
 
+def _rounding(value: Sequence[float]) -> float:
+    """How far it may be from its reversed copy, as a share of its size. A rounded angle turns the step."""
+    places = (n for n in _PLACES if all(round(x, n) == x for x in value[:3]))  # A quaternion is normalised.
+    return next((2 * 10.0**-n for n in places), SAME_VALUE)
+
+
 def _is_copy(edge: Edge, other: Edge, group: Group) -> bool:
     if edge.file == other.file and _has_other_noise(edge, other):
         return False  # Such as one edge for the translation, and one for the rotation.
@@ -78,7 +87,9 @@ def _is_copy(edge: Edge, other: Edge, group: Group) -> bool:
             np.abs(gap).max() <= SAME_VALUE * (1 + np.abs(value).max())
             and gap @ edge.matrix @ gap < _SAME_SIGMAS**2
         )
-    gap = group.difference(
-        np.array(other.value), value if edge.first == other.first else group.inverse(value)
-    )
-    return bool(np.abs(gap).max() <= SAME_VALUE * (1 + np.abs(value).max()))
+    is_reversed = edge.first != other.first
+    gap = group.difference(np.array(other.value), group.inverse(value) if is_reversed else value)
+    share = np.abs(gap).max() / (1 + np.abs(value).max())
+    if is_reversed and SAME_VALUE < share <= max(_rounding(edge.value), _rounding(other.value)):
+        return bool(gap @ other.matrix @ gap < _ROUNDED_SIGMAS**2)
+    return bool(share <= SAME_VALUE)

@@ -44,7 +44,20 @@ class _Rounded:
     """Stands for the steps to a millimetre, which is what is left if a file is saved with fewer digits."""
 
 
-_WINDOWS_OF: dict[type, Iterable[int]] = {PosePrior: (8, 32), Noisy: (1,), _Rounded: (8,)}
+class _RoundedTwice(_Rounded):
+    """The same in shifted cells. A step that was saved with four places would often leave the plain one."""
+
+
+_WINDOWS_OF: dict[type, Iterable[int]] = {
+    PosePrior: (8, 32),
+    Noisy: (1,),
+    _Rounded: (1, 8),
+    _RoundedTwice: (1,),
+}
+_SHIFTS = {
+    _Rounded: 0.0,
+    _RoundedTwice: 5e-4 / 9,
+}  # The second's edges end in 444..., and stay put at any place.
 
 
 class _Stream(NamedTuple):
@@ -94,8 +107,9 @@ class Likeness:
                 seqs[kind].append(item.seq)
             if isinstance(item, Odometry) and len(item.value) > 2:
                 steps.extend(step := [*item.value[:2], item.value[2 if len(item.value) == 3 else -2]])
-                hashes[_Rounded].append(hash(tuple(round(value, _PLACES[0]) for value in step)))
-                seqs[_Rounded].append(item.seq)
+                for kind, shift in _SHIFTS.items():
+                    hashes[kind].append(hash(tuple(round(value + shift, _PLACES[0]) for value in step)))
+                    seqs[kind].append(item.seq)
             elif isinstance(item, Sighting):
                 if seen and seen.pose == item.pose and seen.landmark != item.landmark:
                     self._note_span(seen, item)
@@ -104,7 +118,7 @@ class Likeness:
                 self.named[item.peer] = max(self.named.get(item.peer, 0), item.peer_pose + 1)
         self.streams = {
             (kind, window): _stream_of(
-                np.array(hashes[kind]), np.array(seqs[kind]), window, steps if kind is _Rounded else ()
+                np.array(hashes[kind]), np.array(seqs[kind]), window, steps if kind in _SHIFTS else ()
             )
             for kind in hashes
             for window in _WINDOWS_OF.get(kind, _LEAST_BY_WINDOW)
