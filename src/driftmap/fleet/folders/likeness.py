@@ -107,9 +107,9 @@ class Likeness:
                 seqs[kind].append(item.seq)
             if isinstance(item, Odometry) and len(item.value) > 2:
                 steps.extend(step := [*item.value[:2], item.value[2 if len(item.value) == 3 else -2]])
-                for kind, shift in _SHIFTS.items():
-                    hashes[kind].append(hash(tuple(round(value + shift, _PLACES[0]) for value in step)))
-                    seqs[kind].append(item.seq)
+                for form, shift in _SHIFTS.items():
+                    hashes[form].append(hash(tuple(round(value + shift, _PLACES[0]) for value in step)))
+                    seqs[form].append(item.seq)
             elif isinstance(item, Sighting):
                 if seen and seen.pose == item.pose and seen.landmark != item.landmark:
                     self._note_span(seen, item)

@@ -2,10 +2,12 @@
 
 import contextlib
 
+import pytest
+
 from driftmap.model.errors import InputError
 from driftmap.model.source import FaultEvent
 from tests.engines.clustered.fleet.table import Logs, Table
-from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, drive, new_id_is_unused  # noqa: F401
+from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, drive, later, new_id_is_unused  # noqa: F401
 from tests.open_bugs import with_control
 
 PEER, SPARE_ID = 1, 8
@@ -52,6 +54,34 @@ def test_a_backup_from_before_a_rename_counts_once_under_a_third_id(trigger, mon
     held = held_of(table, 0, NEW_ID, SPARE_ID)
     assert held >= len(log)
     assert held == len(log), "the drive counts twice"
+
+
+@pytest.mark.parametrize("disk", ["its backup", "an empty disk"])
+def test_nor_does_a_drive_that_began_on_a_backup_count_twice_if_it_is_posted_to_its_old_id(disk):
+    table = Table({0: (first := drive(100, 1)), PEER: drive(100, 2, 10.0), NEW_ID: []}).rest()
+    table.kill(0)
+    backup = table.backup(0)
+    table.restart(0)
+    table.give(0, later(drive(200, 3, 5.0), table.now_s + 5.0, 1000))
+    table.rest()
+    start_as(table, NEW_ID, len(first))
+    table.hosts[0].dead = False
+    table.restore(0, backup) if disk == "its backup" else table.wipe(0)
+    table.restart(0)
+    table.run_for(30.0)
+    assert held_of(table, 0, NEW_ID) == len(table.logs[0]), "the drive counts twice"
+    assert table.status(0).state == "stalled"
+
+
+def test_a_seq_is_refused_by_which_the_new_drive_is_known_to_have_begun():
+    swap = Swap(backup="stopped")
+    swap.table.isolate(0)
+    swap.drive_on(100)
+    swap.table.heal()
+    swap.table.run_for(10.0)
+    with pytest.raises(InputError, match=f"had begun by seq {swap.kept}"):
+        swap.table.rename(0, NEW_ID, swap.kept + 50)
+    swap.assert_new_id_keeps_both_drives()
 
 
 @with_control

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from driftmap.engines.clustered.issuing import bequests
 from driftmap.model.measurements import Closure, PosePrior, Start
 from driftmap.model.source import FaultEvent
 from tests.engines.clustered.fleet.contact import moments
@@ -147,16 +148,19 @@ def test_nor_is_a_closure_guessed_before_the_rename():
     assert peers_of(table.rest()) == {}, "closures to the second drive are used"
 
 
-@open_bug("it uses the drive under its old id", "a sum may arrive before the word that casts its author out")
-def test_a_robot_that_is_catching_up_never_uses_a_renamed_drives_old_sums():
-    table = Table({0: drive(200, 1), OWNER: drive(200, 2, 3.0), SECOND: [], SPARE: []}).rest()
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_robot_that_is_catching_up_never_has_a_renamed_drive_under_both_ids(kind):
+    """Until it has any of the new id's, it holds just what a robot did before the rename."""
+    table = Table({0: drive(200, 1, **KINDS[kind]), OWNER: drive(200, 2, 3.0), SECOND: [], SPARE: []}).rest()
     renamed(table, 0, SECOND, 0)
-    table.isolate(SPARE)
-    for seed in 1, 3, 5:
+    table.give(SECOND, later(drive(100, 9, 5.0, **KINDS[kind]), table.now_s, 1000))
+    table.rest().isolate(SPARE)
+    for seed in range(6):
         table.wipe(SPARE)
         table.restart(SPARE)
-        snapshots = moments(table, SPARE, OWNER, seed)
-        assert not any(0 in x.evidence.included for x in snapshots), "it uses the drive under its old id"
+        ids = [x.evidence.included.keys() for x in moments(table, SPARE, OWNER, seed, with_standby=seed > 3)]
+        assert not any({0, SECOND} <= some for some in ids), "the drive counts twice"
+        assert ids[-1] == {OWNER, SECOND}
 
 
 def test_closures_that_only_the_first_drive_had_heard_outlast_a_strangers_rename():
@@ -178,16 +182,47 @@ def test_a_drive_that_is_renamed_twice_counts_once_and_keeps_a_dead_peers_closur
     assert peers_of(table) == dict.fromkeys(meant, SPARE)
 
 
-@open_bug("its own closures have left", "their terms fall with their owner, and the dead can't agree again")
-def test_a_renamed_drive_keeps_its_own_closures_to_a_dead_peer():
-    log = renumbered([*drive(200, 1), *(closure(x + 30, OWNER, x, [0, 0, 0], t=10.0) for x in (40, 80, 120))])
-    table = Table({0: log, OWNER: drive(200, 2, 3.0), SECOND: [], SPARE: []}).rest()
-    table.destroy(OWNER)
+def with_own_closures(seed=0, before=()):
+    """They are up to 2 sigma off, so that a force which is lost or doubled shows."""
+    noise = np.random.default_rng(seed).uniform(-0.1, 0.1, (3, 3)) * [1, 1, 0]
+    pulls = (
+        closure(1030 + x, OWNER, x, off.tolist(), t=20.0) for x, off in zip((40, 80, 120), noise, strict=True)
+    )
+    log = renumbered([*before, *later(drive(200, seed + 1), 10.0, 1000), *pulls])
+    table = Table({0: log, OWNER: drive(200, seed + 20, 3.0), SECOND: [], SPARE: []}, seed=seed).rest()
+    assert not table.total("closures_promoted")
+    return table
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(x, marks=pytest.mark.long) for x in range(1, 8))])
+@pytest.mark.parametrize("peer", ["dead", "off", "away"])
+def test_a_renamed_drive_keeps_its_own_closures_to_an_absent_peer(peer, seed):
+    table = with_own_closures(seed)
+    table.restart(SPARE)
+    table.run_for(10.0)
+    {"dead": table.destroy, "off": table.kill, "away": table.isolate}[peer](OWNER)
     renamed(table, 0, SECOND, 0)
-    assert table.rest().included(SECOND)[SECOND] == [[0, len(log) - 1]], "its own closures have left"
+    whole = [[0, len(table.logs[SECOND]) - 1]]
+    for _ in range(2):
+        assert table.rest().included(SPARE)[SECOND] == whole, "its own closures have left"
+        table.reboot(SECOND)
+    if peer != "dead":
+        table.heal()
+        table.restart(OWNER)
+    table.run_for(5.0)
+    table.rest().assert_exact(within_m=5e-4)
+    assert not any(key.startswith(bequests.NOTE) for key in table.hosts[SECOND].disk.notes())
 
 
-@open_bug("the peer's path is missing", "a sum falls at once, and its other terms take seconds to come back")
+def test_so_does_one_that_is_numbered_anew():
+    table = with_own_closures(before=(kept := drive(100, 30)))
+    table.destroy(OWNER)
+    table.rename(0, SECOND, len(kept))
+    table.logs |= {0: kept, SECOND: renumbered(table.logs[0][len(kept) :])}
+    table.restart(SECOND)
+    table.rest().assert_exact(within_m=5e-4)
+
+
 def test_a_peers_path_stays_in_the_map_all_through_a_rename():
     table = Table({0: drive(500, 1), OWNER: drive(500, 2, 3.0), SECOND: [], SPARE: []}).rest()
     before = table.included(0)[OWNER]
@@ -196,6 +231,22 @@ def test_a_peers_path_stays_in_the_map_all_through_a_rename():
     for _ in range(6):
         table.run_for(1.0)
         assert table.included(SECOND).get(OWNER) == before, "the peer's path is missing"
+
+
+def test_so_it_does_on_the_other_robots_if_the_renamed_one_has_no_copies():
+    table = Table({0: drive(500, 1), OWNER: drive(500, 2, 3.0), SECOND: [], SPARE: []})
+    table.rest().restart(SPARE)
+    table.run_for(10.0)
+    before = table.included(SPARE)[OWNER]
+    table.lose_notes(0)
+    table.rename(0, SECOND, 0)
+    table.restart(SECOND)
+    for _ in range(40):
+        table.run_for(0.25)
+        included = table.included(SPARE)
+        assert included.get(OWNER) == before, "the peer's path is missing"
+        assert not {0, SECOND} <= included.keys()
+    assert SECOND in included and table.status(SPARE).left_out == []
 
 
 def test_the_vehicle_that_keeps_the_id_gets_no_force_from_closures_that_have_moved():

@@ -6,7 +6,6 @@ from driftmap.engines.clustered.issuing.marks import Marks
 from driftmap.model.errors import InputError
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, drive, later, new_id_is_unused  # noqa: F401
-from tests.open_bugs import open_bug
 
 STRANGER = 3
 
@@ -121,10 +120,13 @@ def test_a_vehicle_that_a_wrong_clock_has_displaced_gets_its_id_back():
     table.rest().assert_exact()
 
 
-@open_bug("it has been displaced", "by its clock, the newcomer had company first")
-def test_nor_does_a_wrong_clock_stop_the_running_vehicle_meanwhile():
-    meet(table := apart(clock_s=-1e9), "from afar")
+@pytest.mark.parametrize("poses", [100, 250])
+@pytest.mark.parametrize("how", ["from afar", "side by side"])
+def test_nor_does_a_wrong_clock_stop_the_running_vehicle_meanwhile(how, poses):
+    meet(table := apart(clock_s=-1e9, poses=poses), how)
     assert table.status(0).state != "stalled", "it has been displaced"
+    assert_nobody_has_noticed(table)
+    assert_a_new_id_mends_it(table)
 
 
 def test_an_idle_original_leaves_its_id_to_the_copy_that_has_carried_its_log_on():

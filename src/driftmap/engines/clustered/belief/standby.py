@@ -1,8 +1,9 @@
 """Answers from what a robot held a moment ago, while what it holds now has less.
 
 Two lives' tellings of one path meet as many messages, in any order. A sum that comes before its receipts
-displaces terms that have more than it does. So each belief leaves a copy of what it was made from. If the
-next lacks any of its measurements, queries are answered from that copy and the robot's whole log.
+displaces terms that have more than it does. A sum that an outcast has added to falls before they come. So
+each belief leaves a copy of what it was made from. If the next lacks any of its measurements, other than an
+outcast's, queries are answered from that copy and the robot's whole log.
 
 Steps always go by the newest belief, so this changes nothing that is sent. If the contact ends while the copy
 is in use, it goes into the notes, since the archive has only the newest version of each sum.
@@ -24,6 +25,7 @@ from driftmap.engines.clustered.issuing.losses import GRACE_S
 from driftmap.engines.clustered.path.issued import overlap
 from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
 from driftmap.engines.clustered.sums.delivery import MOST_UNSUMMED
+from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.unsealing import ROUND_S
 
 NOTE = b"standby"
@@ -72,9 +74,11 @@ class Standby:
     def has_given_way(self) -> bool:
         return self._frozen is None
 
-    def note(self, flaws: Flaws, logged: int) -> None:
+    def note(self, flaws: Flaws, holdings: Holdings) -> None:
         """Of each new belief."""
-        dropped, self._outlook = flaws.dropped.items(), None
+        stranded = Coverage.of(without_rows(self.used_before.stranded(holdings), flaws.used.rows()))
+        dropped = [*flaws.dropped.items(), *((owner, stranded.ranges(owner)) for owner in stranded.sizes)]
+        self._outlook, logged = None, holdings.logged
         self.owners = {owner for owner, gone in dropped if overlap(gone, self._used.ranges(owner)).any()}
         if not self.owners:
             frozen = self._freeze()

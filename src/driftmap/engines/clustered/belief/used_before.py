@@ -2,10 +2,16 @@
 
 from collections.abc import Iterable, Set
 
+import numpy as np
+
 from driftmap.engines.clustered.evidence.raw import Item, is_pull
 from driftmap.engines.clustered.sums.coverage import Coverage, united, without_rows
+from driftmap.engines.clustered.sums.held import SIDES
+from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire.packed_rows import NO_ROWS
 from driftmap.model.arrays import Ints
+
+_LAST_SEQ = 2**62
 
 
 class UsedBefore:
@@ -17,12 +23,27 @@ class UsedBefore:
     def __init__(self, rows: Ints = NO_ROWS, outcasts: Set[int] = frozenset()) -> None:
         """An earlier life may have left word of what it used, given those outcasts."""
         self._ever, self._pulls, self._outcasts = rows, NO_ROWS, outcasts
+        self._earlier = NO_ROWS  # Those that were used before the outcasts last changed.
 
     def dropped_by(self, used: Coverage, outcasts: Set[int], relics: Iterable[Item]) -> dict[int, Ints]:
         """Takes note of what a new belief uses. Returns the earlier ranges that it lacks, by owner."""
         if outcasts != self._outcasts:
+            self._earlier = united([self._earlier, self._ever])
             self._ever, self._outcasts = NO_ROWS, outcasts
         self._ever = united([self._ever, rows := used.rows()])
         self._pulls = united([self._pulls, *(x.account.ranges for x in relics if is_pull(x))])
         lacking = Coverage.of(without_rows(self._ever, united([rows, self._pulls])))
         return {owner: lacking.ranges(owner) for owner in lacking.sizes}
+
+    def stranded(self, holdings: Holdings) -> Ints:
+        """What it used until a life was cast out, and now has only in sums that this life has added to.
+
+        Most of that comes back as receipts. A closure to the outcast may not, so this is no flaw.
+        """
+        if not len(self._earlier):
+            return NO_ROWS
+        tainted = (held for held in holdings.sums.values() if holdings.is_tainted(held.absorbed))
+        rows = united([NO_ROWS, *(held.account(side).ranges for held in tainted for side in SIDES)])
+        outcasts = [(robot, first, _LAST_SEQ) for robot, first in sorted(holdings.drives.firsts.items())]
+        unused = without_rows(rows, self._earlier)
+        return without_rows(rows, united([unused, np.array(outcasts, dtype=np.int64).reshape(-1, 3)]))

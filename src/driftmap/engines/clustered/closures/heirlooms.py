@@ -9,6 +9,7 @@ from struct import Struct
 
 import numpy as np
 
+from driftmap.engines.base import Move
 from driftmap.engines.clustered.closures.ends import Ends
 from driftmap.engines.clustered.closures.keepers import as_heard
 from driftmap.engines.clustered.contract import Believed
@@ -29,6 +30,17 @@ def bequeathed(group: Group, ends: Ends) -> dict[bytes, bytes]:
         for owner, end in zip(rows["peer"].tolist(), as_heard(group, rows), strict=True)
         for _, body in letters.encode(group, [end], MAX_LETTER_BYTES)
     }
+
+
+def own_ends(group: Group, ends: Ends, move: Move) -> dict[int, bytes]:
+    """By their new seqs: what the peers last said of the drive's own closures."""
+    rows = ends.rows(ends.pages)
+    rows = rows[
+        rows["heard"] & rows["owned"] & (rows["seq"] >= move.first) & (rows["pose"] >= move.first_pose)
+    ]
+    rows["seq"] -= move.shift
+    said = as_heard(group, rows)
+    return {end.seq: body for end in said for _, body in letters.encode(group, [end], MAX_LETTER_BYTES)}
 
 
 class Heirlooms:

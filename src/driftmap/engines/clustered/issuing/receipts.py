@@ -119,6 +119,11 @@ class Receipts:
         self.wake_s = min(self._due_s.values(), default=inf)
         return due
 
+    def all_wanted(self) -> list[bytes]:
+        """For a robot that will have no turn."""
+        self.look()
+        return [*dict(self._wanted(set(), set()))]
+
     def _wanted(self, owners: Set[int], gone: Set[int]) -> Iterator[tuple[bytes, int]]:
         """The kept terms that a sum has with no receipt, each with its turn.
 

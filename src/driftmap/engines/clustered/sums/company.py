@@ -21,6 +21,7 @@ class Company:
     acknowledged: Mapping[int, int] = field(default_factory=dict)  # As in a `Reach`, like the next.
     round_trip_s: int = 0
     author: Callable[[int, int], list[int]] = lambda robot, seq: []  # See `Lineages.author`.
+    supersedes: tuple[int, ...] = ()  # The names of this drive's lives under other ids.
 
     def has(self, life: Life) -> bool:
         robot, number = life

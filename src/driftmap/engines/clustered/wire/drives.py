@@ -4,11 +4,14 @@ from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
+
 from driftmap.engines.base import Move
 from driftmap.engines.clustered.wire import tables
-from driftmap.engines.clustered.wire.sums import merged_rows, own_and_other_needs
+from driftmap.engines.clustered.wire.sums import Share, merged_rows, own_and_other_needs
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.gaussian.table import Row
+from driftmap.model.arrays import Ints
 
 
 class StandingTerm(NamedTuple):
@@ -26,6 +29,12 @@ class Drives:
     unnamed: frozenset[int] = frozenset()  # The ids with an outcast drive that has yet to get its own.
     # By robot and pose: the new ids of the outcasts that had shared it under that id. None if one has none.
     pinners: Mapping[tuple[int, int], Set[int | None]] = field(default_factory=dict)
+    superseded: frozenset[int] = frozenset()  # By the chapters of new ids.
+    judged: frozenset[int] = frozenset()  # Those whose renames it has heard of, whether or not they stand.
+    firsts: Mapping[int, int] = field(default_factory=dict)  # By id: the lowest seq that an outcast stored.
+
+    def superseded_by(self, robot: int) -> tuple[int, ...]:
+        return tuple(sorted(name for name, move in self.moved.items() if move.new_id == robot))
 
     def ids_for(self, robot: int, pose: int) -> list[int]:
         """That id, and then the new ids of its drives that may have that pose."""
@@ -59,12 +68,20 @@ class Drives:
 
 
 def _following(term: Addressed, peer: int, move: Move) -> Addressed:
-    account, table = term.share
-    needs, rows = account.needs.copy(), table.rows.copy()
-    needs[needs[:, 0] == peer] += move.new_id - peer, -move.shift, -move.shift
-    rows[(rows[:, 1] == Row.SEEN) & (rows[:, 2] == peer), 2] = move.new_id
-    share = term.share._replace(
-        account=account._replace(needs=merged_rows(needs, False)),
-        table=tables.added(table._replace(rows=rows)),
-    )
-    return Addressed(term.sum, term.head._replace(absorbed=term.head.absorbed[:1]), share)
+    head = term.head._replace(absorbed=term.head.absorbed[:1])
+    return Addressed(term.sum, head, after_move(term.share, peer, move))
+
+
+def after_move(share: Share, robot: int, move: Move) -> Share:
+    """A term of closures, with that robot's new id and seqs."""
+
+    def moved(rows: Ints, shift: int) -> Ints:
+        step = np.array([move.new_id - robot, -shift, -shift])
+        return merged_rows(rows + step * (rows[:, :1] == robot), False)
+
+    account, table = share
+    rows = table.rows.copy()
+    rows[(rows[:, 1] == Row.SEEN) & (rows[:, 2] == robot), 2] = move.new_id
+    ranges, needs = moved(account.ranges, move.shift), moved(account.needs, move.shift)
+    account = account._replace(ranges=ranges, needs=needs, ticks=moved(account.ticks, 0))
+    return Share(account, tables.added(table._replace(rows=rows)))
