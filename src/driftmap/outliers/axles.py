@@ -16,7 +16,7 @@ from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers.gating.resection import as_seen
+from driftmap.outliers.gating.resection import as_seen, as_surveyed, is_partial
 from driftmap.outliers.hypotheses.conflicts import Conflict
 from driftmap.outliers.inliers import IN, REJECTED
 from driftmap.outliers.selection import Selection
@@ -86,6 +86,12 @@ def axles_of(selection: Selection) -> list[Axle]:
         held = values[[*copies.values(), *problem.end_node[fixes]], : group.dim]
         centre = stated.mean(axis=0)
         start = fitted(group, held[None], stated[None] - centre)[0]
+        surveyed = np.flatnonzero(is_survey & np.isin(problem.end_node, nodes))
+        factors = [x for at in claim[surveyed].tolist() if (x := problem.claims[at].factor)]
+        if any(map(is_partial, factors)):  # The axes that those don't measure may hold any number.
+            points = values[[copies[node] for node in problem.end_node[surveyed].tolist()], : group.dim]
+            start = group.inverse(as_surveyed(group, factors, points))
+            start[: group.dim] = group.from_local(start, centre)
         if turned := [
             end for end in own if _measures(problem.claims[claim[end]], slice(group.dim, None), np.pi)
         ]:
@@ -93,7 +99,7 @@ def axles_of(selection: Selection) -> list[Axle]:
                 values[problem.end_node[turned[0]]], group.inverse(problem.end_value[turned[0]])
             )
             start = group.pose_of(group.rotation(turn), start[: group.dim])
-        kinds = claim[is_survey & np.isin(problem.end_node, nodes)], claim[own]
+        kinds = claim[surveyed], claim[own]
         surveys, moved = (
             {_seen_from(pose, centre, problem.claims[i]): problem.claims[i] for i in kind.tolist()}
             for kind in kinds

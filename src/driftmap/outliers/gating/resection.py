@@ -8,8 +8,10 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from scipy.linalg import block_diag, solve_triangular
 
-from driftmap.gaussian import effort
+from driftmap.gaussian import effort, regular
+from driftmap.gaussian.factor import Factor
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.solution import Solution
@@ -24,6 +26,7 @@ from driftmap.outliers.structure.trilateration import APART_M, RIVAL_ALARM, is_r
 _STRETCH_M = 40.0  # Odometry alone keeps so much path in shape.
 _MOST_STRETCHES, _MOST_SIGHTINGS, _FEW_SIGHTINGS = 3, 80, 20
 _STARTS, _STEPS, _LAST_STEPS, _LONGEST_TURN_RAD = 64, 20, 5, 0.5
+_BLAMING_STARTS = 4 * _STARTS
 _AT_REST = 1e-3  # The share of its cost that a start may still lose in those last steps.
 _SEARCH_EFFORT = 200  # From all those starts, in a solver's steps.
 
@@ -77,6 +80,71 @@ def as_seen(solution: Solution, ends: list[Ints], points: Floats) -> tuple[Float
     return problem.group.from_local(motion, points), shares
 
 
+def is_partial(survey: Factor) -> bool:
+    """Whether it gives no point, as one of plan or height alone."""
+    return bool(np.linalg.matrix_rank(survey.root, tol=1 / APART_M) < survey.root.shape[1])
+
+
+def as_surveyed(group: Group, surveys: list[Factor], points: Floats) -> Floats:
+    """The motion that best takes those points to their surveys."""
+    return _onto_surveys(group, _surveyed(group, surveys, points))[0]
+
+
+def _surveyed(group: Group, surveys: list[Factor], points: Floats) -> _Seen:
+    stated, roots = np.array([x.landmark_values[0] for x in surveys]), np.array([x.root for x in surveys])
+    origins = np.tile(group.identity(), (len(points), 1))
+    return _Seen(origins, points, stated, roots, np.full(len(points), ASSUMED_SIGMA_M))
+
+
+def blamed_surveys(
+    group: Group, surveys: list[Factor], points: Floats, covariance: Floats
+) -> dict[tuple[int, ...], float]:
+    """Each minority without which the surveys fit those points, as one body; and the rest's χ², in gates.
+
+    A false survey draws every start to itself. So each start leaves out one survey, or none.
+    """
+    own, dim = spread(np.arange(len(points)), _MOST_SIGHTINGS), group.dim
+    slots = (own[:, None] * dim + np.arange(dim)).ravel()
+    points, covariance = points[own] - points[own].mean(axis=0), covariance[np.ix_(slots, slots)]
+    motions = group.generators(points).reshape(-1, group.dof)
+    bending = np.eye(len(slots)) - motions @ np.linalg.pinv(motions)
+    covariance = bending @ covariance @ bending
+    slack_m = np.sqrt(ASSUMED_SIGMA_M**2 + covariance.diagonal().reshape(-1, dim).sum(axis=1))
+    seen = _surveyed(group, [surveys[at] for at in own], points)._replace(slack_m=slack_m)
+
+    effort.spend(_SEARCH_EFFORT * _BLAMING_STARTS // _STARTS)
+    motions = _starts(group, _BLAMING_STARTS, np.median(seen.stated, axis=0), 0.0)
+    is_in = np.arange(len(motions))[:, None] % (len(own) + 1) != np.arange(len(own))
+    for steps in _STEPS, _LAST_STEPS:
+        some = seen._replace(roots=seen.roots * is_in[..., None, None])
+        motions, misfits, _ = _descended(group, motions, some, group.point_residual, steps)
+        is_in &= misfits < gate(dim)
+    keys = np.hstack(
+        [is_in, (group.from_local(motions[:, None], points) / APART_M).round().reshape(len(is_in), -1)]
+    )
+    found: dict[tuple[int, ...], float] = {}
+    for at in np.unique(keys, axis=0, return_index=True)[1].tolist():
+        if 2 * is_in[at].sum() > len(own) and np.isfinite(motions[at]).all():
+            chi2 = _misfit(
+                group, motions[at], seen._replace(roots=seen.roots * is_in[at, :, None, None]), covariance
+            )
+            if chi2 < gate(dim * int(is_in[at].sum())):
+                blamed = tuple(own[~is_in[at]].tolist())
+                found[blamed] = min(found.get(blamed, np.inf), chi2 / gate(group.dof))
+    return found
+
+
+def _misfit(group: Group, motion: Floats, seen: _Seen, covariance: Floats) -> float:
+    """The least χ² of those surveys near that motion, if their points have that joint covariance."""
+    gaps = times(seen.roots, group.from_local(motion, seen.points) - seen.stated).ravel()
+    for_points = block_diag(*seen.roots @ group.rotation(motion))
+    root = regular.cholesky(np.eye(len(gaps)) + for_points @ covariance @ for_points.T)
+    slopes = for_points @ group.generators(seen.points).reshape(-1, group.dof)
+    whitened = solve_triangular(root, np.column_stack([gaps, slopes]), lower=True)
+    gaps, slopes = whitened[:, 0], whitened[:, 1:]
+    return float(np.square(gaps - slopes @ np.linalg.lstsq(slopes, gaps)[0]).sum())
+
+
 def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:
     backbone, group = state.backbone, state.backbone.given.group
     if not (backbone.ends.sigma_m[backbone.candidates.end[surveys]] > APART_M).any():
@@ -89,12 +157,17 @@ def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:
     motions = group.generators(seen.points - seen.points[0]).reshape(-1, group.dof)
     bends = (errors - motions @ np.linalg.lstsq(motions, errors)[0]).reshape(*seen.points.shape, -1)
     seen = seen._replace(slack_m=np.sqrt(ASSUMED_SIGMA_M**2 + scale * (bends**2).sum(axis=1).mean(axis=1)))
-    motion, agreeing, is_sure = _motion(
-        group, seen, group.point_residual, np.median(seen.stated, axis=0), 0.0, are_surveys=True
-    )
+    motion, agreeing, is_sure = _onto_surveys(group, seen)
+    # A false survey must not choose between two placings that the others allow.
+    if is_sure and len(own) > len(agreeing) > len(own) / 2:
+        is_sure = _onto_surveys(group, seen.only(agreeing))[2]
     if not (is_sure and 2 * len(agreeing) > len(own)):
         return None
     return Join(0, int(state.frames[backbone.candidates.far[own[0]]]), own, own[agreeing], motion)
+
+
+def _onto_surveys(group: Group, seen: _Seen) -> tuple[Floats, Ints, bool]:
+    return _motion(group, seen, group.point_residual, np.median(seen.stated, axis=0), 0.0, are_surveys=True)
 
 
 def _by_sightings(state: State, seen: Ints, scale: float) -> Join | None:
@@ -143,10 +216,8 @@ def _motion(
     """What best takes the points to where the poses see them, who agrees, and whether nothing else does."""
     effort.spend(_SEARCH_EFFORT)
     dim, centre = group.dim, seen.points.mean(axis=0)
-    rng, starts = np.random.default_rng(0), np.zeros((_STARTS, group.dof))
-    starts[:, dim:] = rng.uniform(-np.pi, np.pi, (_STARTS, group.dof - dim))
-    motions, seen = group.exp(starts), seen._replace(points=(points := seen.points - centre))
-    motions[:, :dim] = rng.normal(middle, within_m, (_STARTS, dim))
+    motions = _starts(group, _STARTS, middle, within_m)
+    seen = seen._replace(points=(points := seen.points - centre))
     some = spread(np.arange(len(points)), _FEW_SIGHTINGS)
     motions = _descended(group, motions, seen.only(some), residual, _STEPS)[0]
     placed = group.from_local(motions[:, None], points[some])
@@ -166,6 +237,15 @@ def _motion(
     motion = motions[best].copy()
     motion[:dim] = group.from_local(motion, -centre)
     return motion, agreeing, bool(is_firm and not is_rival.any())
+
+
+def _starts(group: Group, count: int, middle: Floats, within_m: float) -> Floats:
+    """Motions that face every way."""
+    rng, twists, dim = np.random.default_rng(0), np.zeros((count, group.dof)), group.dim
+    twists[:, dim:] = rng.uniform(-np.pi, np.pi, (count, group.dof - dim))
+    motions = group.exp(twists)
+    motions[:, :dim] = rng.normal(middle, within_m, (count, dim))
+    return motions
 
 
 def _descended(

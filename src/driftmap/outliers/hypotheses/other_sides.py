@@ -37,8 +37,8 @@ class _Mistake(NamedTuple):
     mended: tuple[Claim, ...] = ()  # What they should have said, if that is known.
 
 
-def with_other_sides(problem: Problem, select: Callable[[Problem], Verdicts]) -> Verdicts:
-    selection, refuted = verdicts = select(problem)
+def with_other_sides(problem: Problem, verdicts: Verdicts, select: Callable[[Problem], Verdicts]) -> Verdicts:
+    selection, refuted = verdicts
     if not (out := _rejected(problem, verdicts)) and not selection.conflicts:
         return verdicts
     holds, inliers = Holds(selection), selection.inliers

@@ -6,9 +6,8 @@ import pytest
 from driftmap.model.measurements import PosePrior, Survey
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, renumbered
-from tests.open_bugs import open_bug
 from tests.verdicts.mines import Mine, go
-from tests.verdicts.told import REJECTED, played
+from tests.verdicts.told import played
 
 PORTAL = np.array([512_345.0, 7_012_345.0, -800.0])
 
@@ -67,15 +66,7 @@ def half_surveyed(seed, false_count):
 
 @pytest.mark.parametrize(
     ("seed", "false_count"),
-    [
-        (12, 0),
-        (50, 1),
-        (38, 1),
-        (51, 1),
-        (144, 2),
-        pytest.param(77, 1, marks=open_bug(REJECTED, "two placings tie, and then every survey goes")),
-        pytest.param(19, 2, marks=open_bug(REJECTED, "two false surveys cost three true ones")),
-    ],
+    [(12, 0), (50, 1), (38, 1), (51, 1), (144, 2), (77, 1), (19, 2)],
 )
 def test_true_ones_are_kept_where_only_lone_sightings_hold_some_of_their_tags(seed, false_count):
     told = played(half_surveyed(seed, false_count))
