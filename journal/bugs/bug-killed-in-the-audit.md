@@ -9,4 +9,6 @@ With `--out` it is refused as an earlier run. After SIGTERM it resumes.
 `Claim._resumed_source` in `fleet/folders/claim.py` resumes only if there is no `report.json`, although `in_audit` in `run.json` says that the audit has not ended.
 This is what [the earlier fix](bug-stopped-in-the-audit.md) left open.
 
+**Fix.** Only `in_audit` decides. `driftmap audit` clears it too, once its report is whole.
+
 **Test.** `test_a_shift_that_was_killed_in_its_audit_goes_on`.

@@ -9,4 +9,7 @@ Without the resumption, the map is whole. The same happens if robot 1's folder h
 **Cause.** `Succession.lacking` in `fleet/folders/succession.py` hands over the logs of robots that retired earlier only if no log of the last shift is whole.
 A log that was fed again is whole, though its archive began empty. This is what [the earlier fix](bug-retired-log-is-not-handed-over-again.md) left open.
 
+**Fix.** A log can't vouch for a map, so the robots are asked. They meet anyway after a log has gone back, and every kept log that their evidence then falls short of is handed over in a second meeting.
+Feeding every kept log after each kill was the other option. It needs no second meeting, but repeats work that is nearly always needless. The resumed shift itself still lacks that log.
+
 **Test.** `test_a_retired_log_is_handed_over_to_disks_that_were_fed_again`.

@@ -80,7 +80,10 @@ def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -
     job = Assignment(plan, index, source, Layout(plan, source.robots), folder, fleet_key)
     _raise_file_limit()
     with _stoppable(), folder.held():
-        return _audit(job, limits, progress)
+        report = _audit(job, limits, progress)
+        if (manifest := Manifest(folder)).in_audit:
+            manifest.note_finish()
+        return report
 
 
 def _audit(job: Assignment, limits: Limits, progress: Progress) -> Report | int:

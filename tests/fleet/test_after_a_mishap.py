@@ -8,12 +8,10 @@ from driftmap.fleet.folders.claim import Claim, Findings
 from driftmap.fleet.folders.manifest import Manifest
 from driftmap.fleet.plan import Plan
 from tests.fleet.days import begin, drive, record, work
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control(
-    "it is not called", "a log that was fed again passes for a disk that has the whole map"
-)
+@with_control
 def test_a_retired_log_is_handed_over_to_disks_that_were_fed_again(tmp_path, trigger):
     """In the control, Tuesday is not resumed after the disks are lost."""
     out, called = tmp_path / "out", []
@@ -34,7 +32,7 @@ def test_a_retired_log_is_handed_over_to_disks_that_were_fed_again(tmp_path, tri
     assert 1 in called, "it is not called to the meeting"
 
 
-@open_bug_with_control("it works another shift", "the audit's draft passes for its report")
+@with_control
 def test_a_shift_that_was_killed_in_its_audit_goes_on(tmp_path, trigger):
     """In the control, the audit has yet to write a draft."""
     out, options = tmp_path / "out", {"robots": 2, "overrides": {"duration_s": 2}}

@@ -12,6 +12,7 @@ from driftmap.model.errors import InputError
 from driftmap.robot.log import Log
 from driftmap.robot.sqlite_disk import SqliteDisk
 from tests.fleet.days import drive, record, stored, work
+from tests.open_bugs import open_bug_with_control
 
 
 def post(out, robot, log):
@@ -61,3 +62,14 @@ def test_a_day_that_was_stopped_halfway_resumes_though_the_fleet_before_it_has_g
     work(a, record(tmp_path / "other", {0: drive(3)}), after=a)
     work(b, day, after=a)
     assert stored(b, 0)[-1].value == drive(2)[-1]["value"]
+
+
+@open_bug_with_control("it is refused", "an input that has changed counts as the next shift")
+def test_a_stopped_further_shift_takes_a_late_log(tmp_path, trigger):
+    work(out := tmp_path / "out", record(tmp_path / "first", {0: drive(1)}))
+    work(out, day := record(tmp_path / "day", {0: drive(2)}), after=out, most={0: 50}, finished=False)
+    try:
+        work(out, record(day, {1: drive(3)} if trigger else {}), after=out)
+    except InputError as error:
+        pytest.fail(f"it is refused: {error}")
+    assert stored(out, 0)[-1].value == drive(2)[-1]["value"]

@@ -152,8 +152,7 @@ class Claim:
             plan = replace(plan, after=run.plan.after)  # It began in place, wherever the folder was then.
         if not (run and run.has_plan(plan) and run.index == self._index):
             return None
-        is_unaudited = run.in_audit and not folder.report.exists()
-        if run.finished and not (plan.after and is_unaudited):
+        if run.finished and not (plan.after and run.in_audit):
             return None
         if plan.after:
             try:
@@ -249,16 +248,21 @@ class Claim:
                 if beyond or differing:
                     succession, shift = checked(known | beyond, {*strangers, *differing})
                     succession.keep_logs(draft)
-                    again = self._summons(succession, summons.folder, shift.robots, stack)
-                    if again.whole_logs.keys() & {*beyond, *differing}:
-                        gather(again)
+                again = self._summons(succession, summons.folder, shift.robots, stack, spanned)
+                if again.whole_logs.keys() - (summons.whole_logs.keys() - {*beyond, *differing}):
+                    gather(again)
             return shift
 
     def _summons(
-        self, succession: Succession, folder: RunFolder, staying: Sequence[int], stack: contextlib.ExitStack
+        self,
+        succession: Succession,
+        folder: RunFolder,
+        staying: Sequence[int],
+        stack: contextlib.ExitStack,
+        spanned: Mapping[int, int] | None = None,
     ) -> Summons:
         """Once a robot has retired, no log that is fed later can agree closures with it."""
-        draft, sound, lacking = self._drafted(), succession.sound(), succession.lacking()
+        draft, sound, lacking = self._drafted(), succession.sound(), succession.lacking(spanned)
         retiring, stand_ins = sorted({*sound, *lacking} - {*staying}), {}
         for robot in {*retiring} - {*sound}:
             stand_ins[robot] = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=draft.path)))

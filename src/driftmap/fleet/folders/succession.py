@@ -97,15 +97,21 @@ class Succession:
         logs = self._logs.items()
         return [r for r, log in logs if not log.flaw and (self._folder.disk(r) / LOG_FILE).exists()]
 
-    def lacking(self) -> list[int]:
+    def lacking(self, spanned: Mapping[int, int] | None = None) -> list[int]:
         """The robots whose disks lack measurements that `keep_logs` has.
 
-        One that retired earlier has handed over, and counts only if no disk of the last shift is whole.
+        One that retired earlier has handed over. It counts only if no disk of the last shift is whole, or if
+        a meeting has found that the fleet's evidence has `spanned` less than its log.
         """
         worked: Collection[int] = self._last.robots if self._last else self._logs
         if all(self._logs[robot].past.unheld for robot in self.sound() if robot in worked):
             worked = self._logs
-        return [robot for robot, log in self._logs.items() if log.past.unheld and robot in worked]
+        return [
+            robot
+            for robot, (past, *_) in self._logs.items()
+            if past.unheld
+            and (robot in worked or (spanned is not None and spanned.get(robot, 0) < past.measurements))
+        ]
 
     def _renamed_from(self, robot: int, used: int) -> int | None:
         """The seq from which the copies of its log are of a drive that now has another id.

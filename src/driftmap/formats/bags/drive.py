@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 from itertools import product
 
 import numpy as np
+from scipy.spatial.transform import Rotation
 
 from driftmap.formats.bags.frames import Body
 from driftmap.formats.bags.messages import TIME, Contents
@@ -19,7 +20,7 @@ from driftmap.formats.bags.sightings import (
     require_true_stamps,
     sightings_of,
 )
-from driftmap.formats.bags.variances import is_variance, scatter_m
+from driftmap.formats.bags.variances import growth_of, is_variance
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
@@ -80,12 +81,27 @@ class Drive:
         """Of its sightings."""
         if settings.sigma_m is not None:
             return [np.full(len(seen.points), settings.sigma_m) for seen in self.sightings]
-        moves = np.vstack([np.empty((0, 3)), *(np.diff(x.points, axis=0) for x in self.sightings)])
-        sigma_m = max(round(scatter_m(moves) / np.sqrt(2), 3), _LEAST_SIGMA_M)
+        if not self.sightings:
+            return []
+        ranges_m = [np.linalg.norm(seen.from_base, axis=1) for seen in self.sightings]
+        errors = np.vstack([self._errors_of(seen) for seen in self.sightings])
+        growth = growth_of(errors, np.hstack([(x[1:] + x[:-1]) / 2 for x in ranges_m]), _LEAST_SIGMA_M)
+        shown_m = [np.sqrt(np.polyval(growth, x**2)).round(3).clip(_LEAST_SIGMA_M) for x in ranges_m]
         if not all(is_variance(seen.variances).all() for seen in self.sightings):
+            ends = dict.fromkeys(f"{end(np.hstack(shown_m)):g}" for end in (np.min, np.max))
             advice = "set sigma_m if you know better"
-            note(f"tags state no noise, so by their scatter it is {sigma_m:g} m; {advice}")
-        return [np.sqrt(np.where(is_variance(x.variances), x.variances, sigma_m**2)) for x in self.sightings]
+            note(f"tags state no noise, so by their scatter it is {' to '.join(ends)} m; {advice}")
+        pairs = zip(self.sightings, shown_m, strict=True)
+        return [np.sqrt(np.where(is_variance(x.variances), x.variances, shown**2)) for x, shown in pairs]
+
+    def _errors_of(self, seen: Seen) -> Floats:
+        """From each look to the next: along the line of sight, and on two axes across it."""
+        if not len(moves := np.diff(seen.points, axis=0) / np.sqrt(2)):
+            return moves
+        bases = self.stretches[seen.stretch].path.at(seen.rows[1:, TIME])[:, :3]
+        x, y, z = np.nan_to_num(seen.points[1:] - moves / np.sqrt(2) - bases).T
+        turns = Rotation.from_euler("ZY", np.column_stack([np.arctan2(y, x), -np.arctan2(z, np.hypot(x, y))]))
+        return np.asarray(turns.apply(moves, inverse=True))
 
 
 def _axes_of(frame: str) -> Floats | None:

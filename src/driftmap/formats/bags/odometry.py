@@ -1,10 +1,11 @@
 """A bag's odometry, as the stretches in which it is unbroken, with each message's noise."""
 
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, permutations
 from typing import NamedTuple
 
 import numpy as np
+from scipy.ndimage import rank_filter
 
 from driftmap.formats.bags.frames import is_called
 from driftmap.formats.bags.jitter import step_errors
@@ -19,6 +20,9 @@ from driftmap.model.errors import InputError
 _ERROR_LASTS_S = 0.1  # How long an error in a stated speed is taken to last.
 _LEAP = 5
 _HARDEST_BRAKING_M_S2 = 5.0
+_HABITS_S = (
+    6.0  # What a driver does every second, such as to repeat a stale pose, shows thrice in half of it.
+)
 _MOST_LEAPS_BACK = 0.1  # As a share of its messages. A vehicle slows down before it turns back.
 _SAME_LEAP = 0.15  # Leaps between two paths differ by a smaller share, and those of jitter by a larger.
 _USUAL_DRIFT = 0.02, 0.01  # In one second, in metres and radians.
@@ -128,8 +132,8 @@ def _unbroken(rows: Floats, is_ever_sure: bool, settings: Settings, note: Note) 
     is_lost = ~is_pose(rows) | _is_unsure(rows) & is_ever_sure
     gaps_s = np.diff(rows[:, TIME])
     is_gap = gaps_s > min(settings.longest_gap_s or longest_silence_s(rows[:, TIME]), CLOCK_JUMP_S)
-    if (is_reset := _resets(rows) & ~is_lost[1:]).any():
-        note("the odometry is reset to zero, so the path has a break there")
+    if (is_reset := (_leaps(rows) | _resets(rows)) & ~is_lost[1:] & ~is_lost[:-1]).any():
+        note("the odometry is reset, or leaps to another pose, so the path has a break there")
     is_cut = is_gap | is_reset | is_lost[1:] | is_lost[:-1]
     parts = np.split(np.arange(len(rows)), 1 + np.flatnonzero(is_cut))
     parts = [part for part in parts if len(part) > 1]
@@ -144,21 +148,39 @@ def _unbroken(rows: Floats, is_ever_sure: bool, settings: Settings, note: Note) 
     return [rows[part] for part in parts]
 
 
+def _leaps(rows: Floats) -> Bools:
+    """The intervals whose move is far from those before and after, and from the odometry's habits nearby.
+
+    A radian counts as a metre. To move less than a neighbour is no leap, since a stamp may be late.
+    """
+    leaps, at = np.zeros(len(rows) - 1, bool), np.flatnonzero(is_pose(rows))
+    if len(at) < 3:
+        return leaps
+    times_s, poses = Track.of(rows)
+    gaps_s, turns = np.diff(times_s), SPACE.difference(poses[:-1], poses[1:])[:, 3:]
+    moves, surprises = np.hstack([np.diff(poses[:, :3], axis=0), turns]), np.full(len(gaps_s), np.inf)
+    for own, beside in permutations([slice(1, None), slice(-1)]):
+        most = moves[beside] * (gaps_s[own] / gaps_s[beside].clip(gaps_s.mean())).clip(1)[:, None]
+        shares = np.vecdot(moves[own], most) / np.vecdot(most, most).clip(np.finfo(float).tiny)
+        misses = np.linalg.norm(moves[own] - most * shares.clip(0, 1)[:, None], axis=1)
+        surprises[own] = np.minimum(surprises[own], misses)
+    # The third largest, since one wild message makes two.
+    habits = rank_filter(surprises, -3, max(int(_HABITS_S / gaps_s.mean()), 3), mode="constant")
+    leaps[at[:-1]] = surprises - _HARDEST_BRAKING_M_S2 * gaps_s**2 / 2 > _LEAP * (habits + _USUAL_DRIFT[0])
+    return leaps
+
+
 def _resets(rows: Floats) -> Bools:
-    """The intervals in which it leaps to its origin, or to where it can have driven from there meanwhile."""
+    """The intervals in which it goes back to its origin. That shows even after a pause, or amid jitter."""
     positions, gaps_s = rows[:, POSITION], np.diff(rows[:, TIME], prepend=rows[:1, TIME])
     moves = np.diff(positions, axis=0, prepend=positions[:1])
     slack_m = np.linalg.norm(moves[:-1], axis=1) + _USUAL_DRIFT[0]
     is_at_zero = np.linalg.norm(moves[1:], axis=1) > _LEAP * (np.linalg.norm(positions[1:], axis=1) + slack_m)
     # In plan, since a base keeps its height over the floor.
     longer = gaps_s[1:] / np.maximum(gaps_s[:-1], gaps_s.mean())  # Than the interval before.
-    expected = moves[:-1, :2] * longer[:, None]
-    too_far_m = (np.hypot(*positions[1:, :2].T) - np.hypot(*expected.T)).clip(0)
-    leaps_m = np.hypot(*(moves[1:, :2] - expected).T) - _HARDEST_BRAKING_M_S2 * gaps_s[1:] ** 2 / 2
+    too_far_m = np.hypot(*positions[1:, :2].T) - np.hypot(*moves[:-1, :2].T) * longer
     is_near = too_far_m < slack_m  # As at a dock, where only the heading may leap.
-    return np.asarray(
-        is_at_zero | (leaps_m > _LEAP * (too_far_m + slack_m)) | is_near & _turns_to_zero(rows, longer)
-    )
+    return np.asarray(is_at_zero | is_near & _turns_to_zero(rows, longer))
 
 
 def _turns_to_zero(rows: Floats, longer: Floats) -> Bools:

@@ -1,17 +1,39 @@
 """Noise by axis: from scatter, or from a message's covariance, than which it is in no direction tighter."""
 
 import numpy as np
+from scipy.optimize import nnls
 
 from driftmap.model.arrays import Bools, Floats
 
 # Drivers state no variance as zero, and an axis that they don't measure as a huge one.
 MOST_VARIANCE = 100.0
 _MEDIAN_OF_NORMAL = 0.6745
+_BAND = 1.25  # The longest range in a band, over the shortest.
+_AMPLE = 50  # So many errors show a band's noise, and more are likely to be of one spot.
 
 
 def scatter_m(errors: Floats) -> float:
     """The sigma of their worst axis. A few large ones don't count."""
     return float(np.median(np.abs(errors), axis=0).max() / _MEDIAN_OF_NORMAL) if len(errors) else 0.0
+
+
+def growth_of(errors: Floats, ranges_m: Floats, least_m: float) -> Floats:
+    """The variance, as a polynomial in the squared range. A tag's depth blurs as that square."""
+    bands = np.log(ranges_m.clip(least_m)) // np.log(_BAND)
+    rows = []
+    for band in np.unique(bands):
+        is_in = bands == band
+        variance = scatter_m(errors[is_in]) ** 2
+        weight = np.sqrt(min(is_in.sum(), _AMPLE))
+        rows.append([variance, weight, *np.median(ranges_m[is_in]) ** np.array([4.0, 2.0, 0.0])])
+    if not rows:
+        return np.zeros(3)
+    variances, weights, powers = np.split(np.array(rows), [1, 2], axis=1)
+    fitted = np.full_like(variances, variances.max())
+    for _ in range(5):  # Each band's figure is as unsure as it is large.
+        scales = weights / fitted.clip(least_m**2)
+        fitted = powers @ (terms := nnls(powers * scales, (variances * scales)[:, 0])[0])[:, None]
+    return np.asarray(terms)
 
 
 def is_variance(variances: Floats) -> Bools:
