@@ -12,7 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.evidence.evidence import Choice
-from driftmap.engines.clustered.evidence.raw import conditional_in
+from driftmap.engines.clustered.evidence.hanging import meets
+from driftmap.engines.clustered.evidence.raw import Item, conditional_in
 from driftmap.engines.clustered.sums.coverage import Coverage, united
 from driftmap.engines.clustered.sums.held import SIDES
 from driftmap.engines.clustered.sums.holdings import Side
@@ -77,6 +78,29 @@ def places_in(choice: Choice, belief: Belief) -> list[Places]:
                 [belief.landmarks(np.where(ids == tag, x, meant), frame) for x in (here, other)]
             )
             found.append(Places(tag, other, own, ids, points))
+    return found
+
+
+def parting_joints(choice: Choice, belief: Belief) -> set[Side | Item]:
+    """The flooded joints whose two sides have been given different places of a tag.
+
+    The judge sees only the sides, and one with few tags may fit either place. But the joint was fitted to
+    both with one place for each tag, so it can't suit them unless all three make one claim.
+    """
+    private = {claim.name: own for claim, own in belief.anonymous.items()}
+    sides = [
+        (x.account, c.name, c.body.landmarks) for x in choice.parts for c in x.claims if private and c.body
+    ]
+    found = set[Side | Item]()
+    for joint, _, claims, _ in choice.parts if private else ():
+        if isinstance(joint, Item) and joint.shape and claims and claims[0].kind is Kind.AMENDMENT:
+            places = {
+                (tag, private.get(name, {}).get(tag, tag))
+                for account, name, tags in sides
+                if meets(account, joint.needs)
+                for tag in np.intersect1d(tags, joint.shape.informed).tolist()
+            }
+            found.update([joint] * (len(places) > len(dict(places))))
     return found
 
 

@@ -20,8 +20,10 @@ def without_outdone(
         return found, relics
     suspects = [x for x in relics if x.rows and x.owner in owners]
     outdone = _outdone(suspects, live, choose(_less(relics, {*suspects})))
-    if outdone and _uses_more(other := choose(fewer := _less(relics, outdone)), found):
-        return other, fewer
+    raw = {x for x in outdone if not x.shape}  # A closure's relic may still rest on the terms.
+    for gone in filter(None, (outdone, raw if raw != outdone else None)):
+        if _uses_more(other := choose(fewer := _less(relics, gone)), found):
+            return other, fewer
     return found, relics
 
 
