@@ -33,6 +33,9 @@ class SummedPath:
     def ways_on(self, window):
         return np.setdiff1d(window.poses[[0, -1]], self.chain.poses[[0, -1]])
 
+    def bearing_pins(self):
+        return []
+
     def levers(self, window):
         return {}
 

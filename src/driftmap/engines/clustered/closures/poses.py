@@ -40,6 +40,9 @@ class PathReader(Protocol):
 
     def levers(self, window: Window) -> dict[int, float]: ...
 
+    def bearing_pins(self) -> list[int]:
+        """The poses that a prior holds, or that a promoted closure ties to raw path."""
+
 
 class Sums(Surroundings, Protocol):
     def each_near(self, landmarks: Ints, keeps_up: bool, fewest: int) -> list[Gaussian]:
