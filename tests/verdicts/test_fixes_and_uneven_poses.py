@@ -1,0 +1,35 @@
+"""Position fixes with no heading, and a late camera on a vehicle whose poses come at uneven times."""
+
+import numpy as np
+
+from tests.open_bugs import open_bug_with_control
+from tests.verdicts.mines import UNMEASURED, Camera, Mine, Wheels, cruise, go, stop
+from tests.verdicts.told import MISSED, played
+
+
+@open_bug_with_control("the fixes count too much", "journal/bugs/bug-fixes-with-a-dummy-heading.md")
+def test_a_fixs_unmeasured_heading_adds_no_weight(trigger):
+    mine, count, sigma_m = Mine(0, 20, bend=0.0), 20, 0.1
+    mine.drive(0, [cruise(10, 2)], hz=10, start_m=20, prior=False)
+    for pose in range(0, 100, 100 // count):
+        fix = mine.prior(0, pose, sigma_m)
+        fix["value"][2], fix["sigma"][2] = 0.1 if trigger else np.pi, UNMEASURED
+        fix["value"][:2] = (mine.poses[0][pose][:2] + mine.rng.normal(0, sigma_m / 2, 2)).tolist()
+    stated_m = played(mine).table.engine(0).poses(50, 50, 1).covariances[0, 0, 0] ** 0.5
+    assert stated_m > sigma_m / count**0.5, f"the fixes count too much: a sigma of {stated_m:.3f} m"
+
+
+@open_bug_with_control(MISSED, "journal/bugs/bug-late-camera-with-uneven-poses.md")
+def test_a_late_camera_is_covered_if_poses_are_uneven(trigger):
+    """Of the ticks of 10 ms, every tenth gets a pose, and so does each that has a picture."""
+    mine, every = Mine(0, 60).hang_tags(5), 53 if trigger else 50
+    mine.drive(0, [go(25, 2), stop(4)] * 2, Camera(every=every, lag_poses=10), hz=100)
+    kept = [pose for pose in range(len(mine.poses[0])) if pose % 10 == 0 or pose % every == 0]
+    seen = [each | {"pose": kept.index(each["pose"])} for each in mine.of_kind("sighting")]
+    mine.poses[0], mine.times[0] = ([own[0][x] for x in kept] for own in (mine.poses, mine.times))
+    mine.measurements[0] = mine.of_kind("pose_prior")
+    for pose, span_s in enumerate(np.diff(mine.times[0]).tolist(), 1):
+        mine._step(0, pose, Wheels(0.009 * span_s**0.5, 0.002 * span_s**0.5), 1 / span_s)
+    mine.measurements[0] += seen
+    sigmas = played(mine).nearby_sigmas(range(0, len(kept), 15))
+    assert (covered := (sigmas < 2.45).mean()) > 0.85, f"{MISSED}: {covered:.0%} are covered"
