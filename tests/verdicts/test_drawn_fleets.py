@@ -29,7 +29,6 @@ OPEN = {
     100126: "two looks show that a surveyed tag has moved, and one of them is in a sum",
     100605: "the sightings that show a spin come 20 s late",
     100630: "a sharp camera's tag size is 6% wrong",
-    103071: "ranges that are late pass for slips, and cost a true step",
 }
 
 

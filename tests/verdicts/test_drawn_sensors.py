@@ -60,7 +60,8 @@ def test_an_error_of_ranges_alone_is_covered(seed):
         pytest.param(102770, id="a wrong tag size"),
         pytest.param(101191, id="a late camera"),
         pytest.param(101330, id="a wrong tag size beside a peer", marks=pytest.mark.long),
-        pytest.param(103149, id="noisy wheels", marks=open_bug(MISSED, "no chain shows the steps' jitter")),
+        pytest.param(103071, id="late ranges", marks=pytest.mark.long),
+        pytest.param(103149, id="noisy wheels"),
     ],
 )
 def test_an_error_is_covered_with_steps_from_keyframes(seed):

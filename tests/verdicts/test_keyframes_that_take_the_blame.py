@@ -1,10 +1,14 @@
 """Odometry from keyframes is rejected for what the sightings got wrong."""
 
-import numpy as np
+from dataclasses import replace
 
-from tests.open_bugs import open_bug_with_control
+import numpy as np
+import pytest
+
+from tests.open_bugs import with_control
+from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.mines import Camera, Mine, go
-from tests.verdicts.told import MISSED, TOO_WIDE, played
+from tests.verdicts.told import TOO_WIDE, played
 
 
 def played_with_keyframes(mine, camera):
@@ -16,17 +20,31 @@ def played_with_keyframes(mine, camera):
     return played(mine)
 
 
-@open_bug_with_control(TOO_WIDE, "true steps are rejected, and sigmas are kilometres")
+@with_control
 def test_a_late_camera_among_keyframes_leaves_a_useful_map(trigger):
     told = played_with_keyframes(Mine(16, 30).hang_tags(5), Camera(lag_poses=int(trigger)))
     sigma_m = np.median([np.trace(each) ** 0.5 for each in told.snapshot.landmarks.covariances])
     assert sigma_m < 2, f"{TOO_WIDE}: {sigma_m:.0f} m"
+    told.require_kept("odometry")
+    told.require_covered()
 
 
-@open_bug_with_control(MISSED, "true steps are rejected, and the tag is not disputed")
+@with_control
 def test_a_tag_that_moves_among_keyframes_is_covered(trigger):
     mine = Mine(0, 30, dim=3).hang_tags(9)
     mine.move_tag(2, [0.4 * trigger, 0.1 * trigger, 0], after_s=5)
     told = played_with_keyframes(mine, Camera())
     told.require_covered()
     told.require_covered(tags=mine.tags_at(np.inf))
+    told.require_kept("odometry")
+
+
+@pytest.mark.parametrize("kind", ["late_camera", "noisy_wheels"])
+@pytest.mark.parametrize("seed", [0, *(pytest.param(x, marks=pytest.mark.long) for x in range(1, 12))])
+def test_a_sensors_error_among_keyframes_is_covered_with_any_camera(seed, kind):
+    trial = Trial(seed)
+    light = {"robots": 1, "shifts": 1, "hz": 10, "late_s": 0, "speed_m_s": 0.5 + seed % 3 / 2}
+    looks = {"sightings_hz": min(trial.rig.sightings_hz, 1 + seed), "dim": 2, "has_tilts": False}
+    trial.kind, trial.rig = kind, replace(trial.rig, keyframe_steps=3 + seed % 3, **light, **looks)
+    outcome = trial.run()
+    assert not outcome.failures and (outcome.is_hidden or outcome.coverage > 0.8)

@@ -38,6 +38,7 @@ from driftmap.gaussian.table import Row
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.calibration_trial import testimony
 from driftmap.outliers.gating.noise import overall_scale
+from driftmap.outliers.keyframe_errors import errors_in
 from driftmap.outliers.lone_sightings import true_variances
 from driftmap.outliers.own_sums import OwnSums
 from driftmap.outliers.stated_errors import Admitted, admitted
@@ -127,12 +128,13 @@ class Miscalibration:
         self._jacobian = lineariser.sparse(solution.jacobian, np.arange(size))
         owned, held = admitted(problem), self._diagonal[problem.first_row :]
         flaws, self._margin = owned.flaws, _UNSURE if owned.is_common else 1.0
-        stated = _stated(problem, solution.point.d, owned)
+        stated, self.of_keyframes = _stated(problem, solution.point.d, owned), errors_in(solution)
+        stated = stated._replace(known=stated.known + self.of_keyframes.offsets)
         row_bias, row_excess, _ = (np.bincount(lineariser.row_of + 1, x, len(held) + 1)[1:] for x in flaws.T)
         self._excess = np.append(
             np.zeros(problem.first_row), row_excess.clip(0) / np.where(held > 0, held, np.inf)
         )
-        self._variances = true_variances(solution)
+        self._variances = true_variances(solution) | self.of_keyframes.variances
         self._noisy = unstated_noise(problem, solution.is_jitter_noise)
         self._noisy |= {
             n: variance / noise - 1 for n, variance in self._variances.items() if variance > noise

@@ -17,7 +17,8 @@ from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.solver import solve
 from driftmap.model.arrays import Ints
-from driftmap.outliers.debiasing import restated, select_despite_bias
+from driftmap.outliers.calibration_trial import WITNESSES
+from driftmap.outliers.debiasing import restated, select_despite_bias, with_keyframes
 from driftmap.outliers.gating.cost import TAG
 from driftmap.outliers.gating.strain import freed_of
 from driftmap.outliers.hypotheses.moves import (
@@ -30,6 +31,7 @@ from driftmap.outliers.hypotheses.moves import (
 )
 from driftmap.outliers.hypotheses.suspects import FALSE_ALARM
 from driftmap.outliers.inliers import IN
+from driftmap.outliers.keyframe_errors import keyframe_steps
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.structure.joining import IN_VIEW_M
 
@@ -40,7 +42,7 @@ def select_despite_moves(problem: Problem) -> Selection:
     best = select_despite_bias(problem)
     if best.are_places_one or best.miscalibration.leans:  # The strain of either would pass for moves.
         return best
-    if not (moves := _moves_in(best)) or not effort.may_try("moves"):
+    if not (moves := _moves_in(best) or _blamed_on_steps(problem, best)) or not effort.may_try("moves"):
         return best
     ids = range(last := int(problem.keys.landmarks[-1]) + 1, last + len(moves))
     if ids[-1] > np.iinfo(np.int64).max:
@@ -66,7 +68,7 @@ def select_despite_moves(problem: Problem) -> Selection:
 
 def _moves_in(selection: Selection) -> list[Move]:
     """Those after which no other is left. Their nodes are the landmarks' own, and their ends in or out."""
-    solution, moves = selection.solution, list[Move]()
+    solution, moves = selection.miscalibration.of_keyframes.on_time, list[Move]()
     scale, keys = max(selection.inliers.scale, selection.drift), solution.problem.keys
     while move := likeliest_move(solution, scale):
         node = int(keys.find_landmarks(solution.problem.keys.ids_of(np.array([move.node])))[0])
@@ -89,12 +91,32 @@ def _moves_in(selection: Selection) -> list[Move]:
     return moves
 
 
+def _blamed_on_steps(problem: Problem, selection: Selection) -> list[Move]:
+    """Those that show only with every step from a keyframe in, and explain clearly more than any one step.
+
+    The owner of a chain weighs that before it doubts a step. Here each step has been judged by itself.
+    """
+    steps = problem.end_claim[np.concatenate([ints(()), *keyframe_steps(problem)])]
+    if (
+        ~selection.solution.inside[steps]
+    ).sum() < WITNESSES:  # One is a rival in the selection's own contest.
+        return []
+    if not (whole := with_keyframes(problem, selection)):
+        return []
+    scale = max(selection.inliers.scale, selection.drift)
+    least = freed_of(whole, steps[whole.inside[steps]])[1].max(initial=0) + scale * gate(problem.group.dof)
+    if not (move := likeliest_move(whole, scale)) or move.gain < least:
+        return []
+    return moves if len(moves := _moves_in(replace(selection, solution=whole))) == 1 else []
+
+
 def _most_variance(selection: Selection, node: int) -> float:
     """Of the mean of that landmark's sightings in any claim, over the stated."""
     problem, of_lone = selection.solution.problem, selection.miscalibration.correction.variances
     claims = problem.end_claim[problem.end_node == node].tolist()
     stated = (own.lasting for at in claims if (own := problem.claims[at].calibration))
-    return max([1.0, *stated, *(of_lone.get(at, 1.0) for at in claims)])
+    of_steps = selection.miscalibration.of_keyframes.variances.values()
+    return max([1.0, *stated, *of_steps, *(of_lone.get(at, 1.0) for at in claims)])
 
 
 def _is_a_slip(solution: Solution, move: Move, scale: float) -> bool:

@@ -116,9 +116,9 @@ def errors_of(solution: Solution, doubted: Strained) -> Iterator[tuple[Claim, Fl
     return zip((solution.problem.claims[at] for at in doubted.claims.tolist()), errors, strict=True)
 
 
-def roots_of(solution: Solution, stretches: Ints) -> Floats:
-    """Over the last pose. Any rows that tilts add come after those, and don't name it."""
-    numbers, axes = solution.problem.numbers, np.arange(solution.problem.group.dof)
+def roots_of(solution: Solution, stretches: Ints, size: int | None = None) -> Floats:
+    """Over the last pose, or an only end of that `size`. Rows that tilts add come later, and omit it."""
+    numbers, axes = solution.problem.numbers, np.arange(size or solution.problem.group.dof)
     widths = np.diff(numbers.coordinate_start)[stretches, None, None]
     return numbers.root.take(
         np.asarray(numbers.root_start[stretches, None, None] + widths * axes[:, None] + axes, np.int64)
