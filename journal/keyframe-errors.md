@@ -1,7 +1,7 @@
 # The belief finds the errors of a drive with keyframes
 
 **The problem.** An owner finds its lag and its steps' noise by fitting its chain, and doubts a step only after it has tried a moved tag. Steps from keyframes make no chain, so each is judged by itself, and takes the blame.
-Of 13 light fleets with a late camera, 10 lost 2 to 64 true steps, two missed the truth by 7 and 21 sigma, and one had tags' sigmas of 176 m. Of 13 with noisy steps, three missed by 6 or 7 sigma, and coverage was as low as 50%.
+Of 13 light fleets with a late camera, 9 lost 2 to 64 true steps, two missed the truth by 7 and 21 sigma, and one had tags' sigmas of 176 m. Of 13 with noisy steps, three missed by 6 or 7 sigma, and coverage was as low as 50%.
 
 **What makes it possible.** Every pose of such a drive is a variable of every belief. So each robot has the pace at each pose, and needs nothing from the owner.
 
@@ -19,7 +19,7 @@ Its offsets join those of the errors that owners state. So verdicts are made wit
 
 | option | outcome |
 | --- | --- |
-| a variance component from the steps' residuals, with the scale and the bias projected out, and the median of five parts of the drive against slips | One of 13 still missed by 7.2 sigma, with a look a second. And a slip strains the whole drive, so it passed for noise: three fleets with a slip missed by 7 to 11 sigma, where they had been within 3 |
+| a variance component from the steps' residuals, with the scale and the bias projected out, and the median of five parts of the drive against slips | One of 13 still missed by 7.2 sigma, with a look a second. And a slip strains the whole drive, so it passed for noise: three fleets with a slip missed by 7 to 11 sigma, where they had been within 3.3 |
 | the larger of that and the steps' jitter | 20 of 20 were within 3.7 sigma, with the same harm to slips |
 | **the jitter, unless the residuals rule it out** | 10 of 10 were within 4.4 sigma, and the slips' verdicts were as before |
 
