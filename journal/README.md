@@ -88,6 +88,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Trust ends at 100 sigma](limits-of-trust.md)
 - [A sensor's calibration is an unknown, not a fault](calibration.md)
 - [Where an owner has no fit, the belief finds its camera's errors](lone-sightings.md)
+- [The belief finds the errors of a drive with keyframes](keyframe-errors.md)
 - [Tag sizes, late cameras, askew inclinometers and jitter](cameras-and-jitter.md)
 - [Ties that were lost in silence](silent-ties.md)
 - [Ties that no contest saw](ties-that-no-contest-saw.md)
