@@ -71,7 +71,8 @@ def drives_in(solution: Solution) -> list[Drive]:
 
 def errors_in(solution: Solution) -> Errors:
     """By the claims that are in."""
-    offsets, variances = np.zeros(solution.problem.first_row), dict[int, float]()
+    offsets: Floats = np.zeros(solution.problem.first_row)
+    variances = dict[int, float]()
     if drives := drives_in(solution):
         offsets, solution = _lagged(solution, drives)
     for drive in drives:
@@ -128,10 +129,11 @@ def _more_lag(solution: Solution, drive: Drive, lag: float) -> tuple[float, floa
     later, earlier = (_offsets(solution, drive, lag + way, seen) for way in (0.5, -0.5))
     slopes = times(roots_of(solution, seen, solution.problem.group.dim), later - earlier).ravel()
     jacobian, residuals = Tester(solution).linear(seen)
-    if not (information := slopes @ _left(solution, jacobian, slopes)) > LEAST_REDUNDANCY * (slopes @ slopes):
+    information = float(slopes @ (pulls := _left(solution, jacobian, slopes)))
+    if not information > LEAST_REDUNDANCY * (slopes @ slopes):
         return 0.0, 0.0
     more = -float(slopes @ residuals) / information
-    left = residuals + more * _left(solution, jacobian, slopes)
+    left = residuals + more * pulls
     return more, information / max(float(np.average(left**2, weights=slopes**2)), 1.0)
 
 
