@@ -22,7 +22,7 @@ def without_outdone(
     outdone = _outdone(suspects, live, choose(_less(relics, {*suspects})))
     raw = {x for x in outdone if not x.shape}  # A closure's relic may still rest on the terms.
     for gone in filter(None, (outdone, raw if raw != outdone else None)):
-        if _uses_more(other := choose(fewer := _less(relics, gone)), found):
+        if uses_more(other := choose(fewer := _less(relics, gone)), found):
             return other, fewer
     return found, relics
 
@@ -38,7 +38,7 @@ def with_relics_cuts(
     in_use = set(relics).intersection(found.items) if found.untied else ()
     told = Coverage.of_all([x.account.ranges for x in in_use])
     replaced = {x for x in live if x.rows and told.has_all(x.rows)} if in_use else set()
-    if replaced and _uses_more(other := choose(replaced), found):
+    if replaced and uses_more(other := choose(replaced), found):
         return other, replaced
     return found, set()
 
@@ -73,9 +73,12 @@ def _outdone(relics: list[Item], live: Sequence[Item], alone: Chosen) -> set[Ite
         needed |= more
 
 
-def _uses_more(one: Chosen, other: Chosen) -> bool:
-    has_all = not len(without_rows(other.usable().rows(), one.usable().rows())) and one.absent <= other.absent
-    return has_all and (one.size() > other.size() or one.absent < other.absent)
+def uses_as_much(one: Chosen, other: Chosen) -> bool:
+    return not len(without_rows(other.usable().rows(), one.usable().rows())) and one.absent <= other.absent
+
+
+def uses_more(one: Chosen, other: Chosen) -> bool:
+    return uses_as_much(one, other) and (one.size() > other.size() or one.absent < other.absent)
 
 
 def _less(relics: Sequence[Item], some: set[Item]) -> list[Item]:

@@ -119,9 +119,8 @@ def remainder(piece: RawPiece, logged: Chain, last_seq: int) -> Draft | None:
     )
     start = pieces.statements(group, 0, draft.first, draft.last, draft.body)[0].claim
     assert start and start.factor
-    layout = _Layout(group, whole, start.factor.pose_values[0])
-    holding, turns = _unfaded(layout, start.factor)
-    if not (rest := _difference(_balanced(layout, holding, turns), holding, turns, end)):
+    rest, is_sure = rest_of(group, whole, start.factor, end)
+    if not rest:
         return None
     ranges, rejected = without(said.cover.ranges, np.array([[0, last_seq]])), said.cover.rejected
     redundancy = max(said.claim.redundancy - part.redundancy, 0)
@@ -132,7 +131,7 @@ def remainder(piece: RawPiece, logged: Chain, last_seq: int) -> Draft | None:
         pieces.checksum_of(old.first, old.body),
     )
     singles, ties = pieces.singles_in(group, old.first, old.body), tuple(x for x in said.ties if x[0] > end)
-    unsure_after = said.unsure[0] - 1 if said.unsure else anchor if turns.shape[1] < group.dof else None
+    unsure_after = said.unsure[0] - 1 if said.unsure else None if is_sure else anchor
     return pieces.draft(
         Piece(
             end + 1,
@@ -148,6 +147,15 @@ def remainder(piece: RawPiece, logged: Chain, last_seq: int) -> Draft | None:
             goes_on=True,
         )
     )
+
+
+def rest_of(
+    group: Group, whole: Factor, start: Factor, anchor: int, least_hold: float = _LEAST_HOLD
+) -> tuple[Expansion | None, bool]:
+    """R from F and A, and whether it says all that it would of its anchor, which is the pose between them."""
+    layout = _Layout(group, whole, start.pose_values[0])
+    holding, turns = _unfaded(layout, start, least_hold)
+    return _difference(_balanced(layout, holding, turns), holding, turns, anchor), turns.shape[1] == group.dof
 
 
 def _difference(layout: _Layout, start: Factor, turns: Floats, anchor: int) -> Expansion | None:
@@ -185,7 +193,7 @@ def _following(bend: Floats, dof: int, noise: float = _ROUNDING) -> Floats:
     return np.vstack([follows, np.eye(len(bend) - dof)])
 
 
-def _unfaded(layout: _Layout, start: Factor) -> tuple[Factor, Floats]:
+def _unfaded(layout: _Layout, start: Factor, least_hold: float) -> tuple[Factor, Floats]:
     """A, less the rows that hold the middle pose by tags alone; and the moves of it that the others feel.
 
     Those take all of R along, by one of F's sigmas. In any other way R is left a hinge.
@@ -194,7 +202,7 @@ def _unfaded(layout: _Layout, start: Factor) -> tuple[Factor, Floats]:
     small = np.eye(dof + len(root), dof) / np.linalg.norm(root)
     axes = small @ regular.inverse(np.linalg.qr(root @ layout.derivative(layout.whole, small, 1).T)[1])
     rows, holds, moves = np.linalg.svd(start.root[:dof] @ layout.derivative(start, axes, 1).T)
-    kept = block_diag(rows.T[is_felt := holds > _LEAST_HOLD], np.eye(len(start.root) - dof))
+    kept = block_diag(rows.T[is_felt := holds > least_hold], np.eye(len(start.root) - dof))
     return replace(start, root=kept @ start.root, target=kept @ start.target), axes[:dof] @ moves[is_felt].T
 
 
