@@ -5,7 +5,7 @@ from contextlib import closing
 from driftmap.robot.pose_times import PAGE_POSES
 from driftmap.robot.sqlite_disk import NOTES_FILE, SqliteDisk
 from driftmap.system.history import HISTORY
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 from tests.robot.test_front import run, started
 from tests.robot.toy import body, drive
 
@@ -21,7 +21,7 @@ def zero_the_free_list(path):
         file.write(bytes(PAGE_BYTES))
 
 
-@open_bug_with_control("wrong times", "a start takes the later notes for all of them")
+@with_control
 def test_poses_keep_their_times_after_a_write_meets_a_bad_sector(tmp_path, trigger):
     log = drive(4 * PAGE_POSES)
     with closing(SqliteDisk(tmp_path, 0)) as disk:

@@ -258,6 +258,18 @@ def test_a_verdict_goes_with_the_record_that_had_it():
     assert seq not in owner.step(True).issued.rejected
 
 
+def test_a_misread_that_is_rejected_in_a_term_stays_out_of_conditionals_when_another_lifes_record_has_it():
+    log = with_prior(2, drive(2, 300))
+    misread = next(m for m in log if isinstance(m, Sighting) and m.pose == 150)
+    owner, earlier = Owner(2, log).feed(), Owner(2, log, may_sum=False)
+    earlier.pins = [149, 150]
+    records = [x for x in earlier.feed().records if (x.subject, x.first) == (Subject.PIECE, 150)]
+    issued = owner.last_step.issued
+    issued.judge(np.array([[misread.seq] * 2]), np.array([misread.seq]))
+    owner.path.absorb(records)
+    assert records and misread.seq in issued.rejected
+
+
 def test_a_pose_near_the_cut_waits_for_the_path_that_holds_it():
     owner = Owner(2, with_prior(2, drive(2, 400))).feed(flush=False)
     assert [owner.path.is_summed(pose) for pose in (100, 290, 350)] == [True, None, None]

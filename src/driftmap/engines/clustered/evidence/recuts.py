@@ -26,7 +26,9 @@ from driftmap.geometry import GROUPS, Group
 # Of a piece's first pose on a cut, and of the information on a tag that is left. A record's rounding then
 # stays within a few hundredths of the rest's variance, which every answer allows for.
 _LEAST_HOLD, _LEAST_LEFT = 0.1, 0.01
-_MOST_CUTS = 500  # Some seconds of work. A belief bars an item by its identity, so all must stay in the cache.
+_MOST_CUTS = (
+    500  # Some seconds of work. A belief bars an item by its identity, so all must stay in the cache.
+)
 
 
 def recuts(items: Sequence[Item], owners: Set[int]) -> tuple[dict[Item, Item], set[Item]]:
