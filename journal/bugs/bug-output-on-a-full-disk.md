@@ -8,4 +8,7 @@ Both start on the same full disk if their output goes elsewhere.
 **Cause.** `cli/robot.py` prints the robot's URL from `on_ready`, and the `OSError` ends its life.
 For `up`, `Display` ignores a write that fails, but the text stays in the buffer. `fork` in `system/children.py` then flushes it again, and raises.
 
+**Fix.** Every command's standard error, and the robot's one line of standard output, go through a file that drops what it can't write. Guarding each write would not do, since Python keeps the text and fails again at the next flush.
+A command whose result is its standard output, such as `query`, still fails.
+
 **Tests.** `test_a_robot_starts_though_its_output_finds_no_room` and `test_a_fleet_starts_though_its_output_finds_no_room`.

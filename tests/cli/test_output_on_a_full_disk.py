@@ -11,7 +11,7 @@ import pytest
 from driftmap.client import RobotClient, RobotError
 from driftmap.fleet.folder import RunFolder
 from driftmap.robot.process import reserve_port
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 pytestmark = pytest.mark.skipif(not os.path.exists("/dev/full"), reason="only Linux has /dev/full")
 
@@ -31,7 +31,7 @@ def require_start(words, is_full, is_up):
             process.terminate()
 
 
-@open_bug_with_control("it has ended", "the line that gives its URL can't be written")
+@with_control
 def test_a_robot_starts_though_its_output_finds_no_room(tmp_path, trigger):
     def is_settled():
         with suppress(RobotError), RobotClient(f"http://127.0.0.1:{port}", patience_s=0) as client:
@@ -43,6 +43,6 @@ def test_a_robot_starts_though_its_output_finds_no_room(tmp_path, trigger):
         require_start(["robot", 0, "--folder", tmp_path, "--port", port], trigger, is_settled)
 
 
-@open_bug_with_control("it has ended", "a fork flushes the progress that could not be written")
+@with_control
 def test_a_fleet_starts_though_its_output_finds_no_room(tmp_path, trigger):
     require_start(["up", "--robots", 1, "--out", tmp_path], trigger, RunFolder(tmp_path).fleet.exists)

@@ -12,6 +12,7 @@ from typing import Annotated
 import typer
 
 from driftmap.cli.groups import with_groups_spelt_out
+from driftmap.cli.output import expendable
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 
@@ -69,6 +70,7 @@ def main() -> None:
         sys.exit("driftmap: it needs Linux or macOS; on Windows, use WSL")
     # Every robot is a process; a BLAS thread pool in each would swamp the machine. NumPy is not loaded yet.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    sys.stderr = expendable(sys.stderr)
     try:
         app(prog_name="driftmap")
     except (InputError, FleetError, OSError) as error:

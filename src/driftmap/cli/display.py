@@ -1,6 +1,5 @@
 """Progress on standard error: one line that redraws itself on a terminal, and plain lines anywhere else."""
 
-import contextlib
 import math
 import shutil
 import sys
@@ -44,6 +43,5 @@ class Display:
         self._write(f"{stage}{bar} {detail}"[: shutil.get_terminal_size().columns - 1])
 
     def _write(self, text: str) -> None:
-        with contextlib.suppress(OSError):  # A reader that went away is no reason to stop a fleet.
-            sys.stderr.write(("\r\x1b[K" if self._terminal else "") + text)
-            sys.stderr.flush()
+        sys.stderr.write(("\r\x1b[K" if self._terminal else "") + text)
+        sys.stderr.flush()

@@ -1,11 +1,14 @@
 """`driftmap robot`."""
 
+import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from driftmap.cli import options
+from driftmap.cli.output import expendable
 from driftmap.model.errors import InputError
 
 
@@ -52,7 +55,8 @@ def robot(
         shared_channel=shared_channel,
         is_relay=relay,
     )
-    serve(settings, lambda at: typer.echo(f"robot {robot_id} answers at {at.url}; UDP port {at.udp_port}"))
+    say = partial(typer.echo, file=expendable(sys.stdout))
+    serve(settings, lambda at: say(f"robot {robot_id} answers at {at.url}; UDP port {at.udp_port}"))
 
 
 def _peer_from(text: str) -> tuple[int, tuple[str, int]]:

@@ -254,9 +254,10 @@ def _by_stretch(fit: Fit, open_steps: Bools, misfit: float, least: float) -> tup
     """The χ² with a stretch of steps released, and their places, if no one step or tag leaves as little.
 
     One tag on a vehicle fits as well, but wouldn't set off just as the odometry changes. Nor is it a stretch
-    if only its two ends are at fault.
+    if only its two ends are at fault. It ends by the last look, since nothing would place the poses beyond.
     """
     chain = fit.chain
+    open_steps = open_steps & (np.arange(len(open_steps)) < chain.seen_from.max(initial=0))
     if not (found := outage(chain, open_steps, lambda other: _fitted(other)[1:])):
         return np.inf, NONE
     (first, last), scale = found.places[[0, -1]].tolist(), _fitted(released(chain, found.places))[2]
