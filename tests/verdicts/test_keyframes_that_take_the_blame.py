@@ -48,3 +48,17 @@ def test_a_sensors_error_among_keyframes_is_covered_with_any_camera(seed, kind):
     trial.kind, trial.rig = kind, replace(trial.rig, keyframe_steps=3 + seed % 3, **light, **looks)
     outcome = trial.run()
     assert not outcome.failures and (outcome.is_hidden or outcome.coverage > 0.8)
+
+
+def test_poses_between_keyframes_are_covered_wherever_wheels_may_have_stuck():
+    """The camera looks seldom, so any of several steps may be the false one."""
+    mine = Mine(0, 30).hang_tags(5)
+    mine.drive(0, [go(30, 2)], Camera(every=15), hz=4)
+    first, poses = 15, mine.poses[0]
+    for step in mine.of_kind("odometry"):
+        step["from"] = (step["to"] - 1) // 3 * 3
+        ends = (poses[pose] for pose in (step["from"], step["to"]))
+        is_stuck = first < step["to"] <= first + 5
+        true = mine.group.identity() if is_stuck else mine.group.between(*ends)
+        step.update(mine._noisy_pose(true, 0.005, 0.001))
+    played(mine).require_covered()

@@ -67,6 +67,7 @@ class Table:
     value: Floats
     root: Floats  # Whitens a residual: rootᵀ · root is the information.
     rank: Ints  # Of a survey that supersedes others. Or 0.
+    t: Floats
 
     def __len__(self) -> int:
         return len(self.seq)
@@ -172,9 +173,9 @@ def _table_of(robot: int, kind: Kind, items: list[Any]) -> Table:
         value[:, 3:] /= np.linalg.norm(value[:, 3:], axis=1, keepdims=True)
     peer = column("peer" if kind in TO_PEERS else None, robot)
     rank = np.array([item.rank or 0 for item in items]) if kind is Kind.SURVEY else column(None)
-    return Table(
-        column(None, robot), column("seq"), column(pose, MINE_POSE), peer, column(target), value, root, rank
-    )
+    ends = column(pose, MINE_POSE), peer, column(target)
+    t = np.fromiter(map(attrgetter("t"), items), np.float64, len(items))
+    return Table(column(None, robot), column("seq"), *ends, value, root, rank, t)
 
 
 def _soften(roots: Floats) -> None:

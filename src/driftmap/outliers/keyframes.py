@@ -6,29 +6,54 @@ Such steps make no chain, so their owner can't work this out from its log. See j
 import numpy as np
 
 from driftmap.gaussian import regular
+from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.solution import Solution
 from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.hypotheses.conflicts import COVERED, OtherAnswers
 from driftmap.outliers.hypotheses.stretches import roots_of
 from driftmap.outliers.lone_sightings import lone_ends
 from driftmap.outliers.structure import forest
 from driftmap.outliers.structure.drives import drives_of, step_ends
 
 
-def beside_slips(solution: Solution, robot: int | None) -> tuple[Ints, Floats]:
-    """The ids of that robot's poses around each rejected step from a keyframe, and the variance each needs.
+def beside_slips(solution: Solution, robot: int | None, others: OtherAnswers | None) -> tuple[Ints, Floats]:
+    """The ids of that robot's poses around each step from a keyframe that may be false, and their variances."""
+    problem = solution.problem
+    ends = step_ends(problem)
+    ends = ends[np.array([problem.keys.poses[x][0] == robot for x in problem.end_node[ends].tolist()], bool)]
+    variances = np.maximum(_beside_rejected(solution, ends), _before_contested(problem, ends, others))
+    nodes = np.flatnonzero(variances)
+    return ints(problem.keys.poses[x][1] for x in nodes.tolist()), variances[nodes]
+
+
+def _before_contested(problem: Problem, ends: Ints, others: OtherAnswers | None) -> Floats:
+    """By node. A rival that frees the step to the next keyframe moves none of the poses on the way there."""
+    variances, firsts, lasts = (
+        np.zeros(problem.node_count),
+        problem.anchor[problem.end_claim[ends]],
+        problem.end_node[ends],
+    )
+    counts = np.bincount(firsts, minlength=problem.node_count)
+    if others and (is_leaf := (counts[firsts] > 1) & (counts[lasts] == 0)).any():
+        squares, of_next = others.farthest(problem.node_count)[:, 0] ** 2, np.zeros(problem.node_count)
+        np.maximum.at(of_next, firsts[~is_leaf], squares[lasts[~is_leaf]])
+        variances[lasts[is_leaf]] = (of_next[firsts] - squares[lasts])[is_leaf].clip(0) / COVERED
+    return variances
+
+
+def _beside_rejected(solution: Solution, ends: Ints) -> Floats:
+    """By node.
 
     Wheels slip for a while, so the steps from that keyframe and its two neighbours may each have part of the
     error. Each pose may then be off by as much of it as its own sightings allow, whether they are in or out.
     """
     problem, group, frames = solution.problem, solution.problem.group, solution.lineariser.frames
-    ends = step_ends(problem)
-    ends = ends[np.array([problem.keys.poses[x][0] == robot for x in problem.end_node[ends].tolist()], bool)]
     steps, lasts = problem.end_claim[ends], problem.end_node[ends]
     firsts = problem.anchor[steps]
     is_false = ~solution.inside[steps] & (frames[firsts] == frames[lasts]) & (np.bincount(firsts)[firsts] > 1)
     if not len(false := np.flatnonzero(is_false & (problem.claim_rows[steps] == group.dof))):
-        return false, np.empty(0)
+        return np.zeros(problem.node_count)
     residuals = solution.whitened(steps[false])[1].reshape(-1, group.dof, 1)
     errors = regular.solve(roots_of(solution, steps[false]), residuals)[:, : group.dim, 0]
     moves = np.zeros((problem.node_count, group.dof))
@@ -42,7 +67,7 @@ def beside_slips(solution: Solution, robot: int | None) -> tuple[Ints, Floats]:
     slopes, pose = jacobian @ moves.ravel(), nodes.searchsorted(problem.anchor[seen]).repeat(group.dim)
     scores, weights = (np.bincount(pose, slopes * each, len(nodes)) for each in (misses, slopes))
     shares = np.minimum((scores / (1 + weights)) ** 2 + 1 / (1 + weights), 1.0)
-    return ints(problem.keys.poses[x][1] for x in nodes.tolist()), shares * (moves[nodes] ** 2).sum(axis=1)
+    return np.bincount(nodes, shares * (moves[nodes] ** 2).sum(axis=1), problem.node_count)
 
 
 def believed_paces(solution: Solution, robot: int | None, ids: Ints) -> Floats:

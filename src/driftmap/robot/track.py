@@ -72,6 +72,8 @@ class Track:
         before = max((pose for pose in named if pose < self.pose), default=self.pose)
         self._pace = group.difference(self._placed(before).mean, group.identity())  # The last move.
         self._span_s = self._t - self._step_into[before].t if before in self._step_into else 0.0  # Its time.
+        times_s = [step.t for step in self._step_into.values()] or [0.0]
+        self._usual_s = float(np.ptp(times_s)) / max(len(times_s) - 1, 1)
         self._last_tilt = next((m for m in reversed(earlier) if isinstance(m, Tilt)), None)
         # How far the sensors' errors have moved the newest pose: each usual one, and all that were found.
         self._usual_drifts = np.zeros((group.dof, 1 + group.dof - group.dim))
@@ -101,7 +103,8 @@ class Track:
         group, known, newest = self._group, self._fix.estimate, self._poses[self.pose]
         mean = group.compose(known.means[0], newest.mean)
         carry = group.adjoint(group.inverse(newest.mean))
-        lag = self._found.get("camera_lag_poses", 0.0) * self._pace
+        shorter = max(self._usual_s / self._span_s, 1.0) if self._span_s > 0 else 1.0  # Than a usual step.
+        lag = self._found.get("camera_lag_poses", 0.0) * shorter * self._pace
         spread = carry @ (self._solved_and_found() + self._usual_errors()) @ carry.T + np.outer(lag, lag)
         axes = group.along_frame_axes(mean[None])
         plain = axes @ spread @ axes.mT

@@ -164,7 +164,7 @@ def _offsets(problem: Problem, state: Floats, count: int) -> Iterator[tuple[Fact
     """How much too high each measurement reads, for a likely error of each kind."""
     group, dim, moves = problem.group, problem.group.dim, np.zeros((len(state), problem.group.dof))
     for steps in (each for each in problem.factors if each.kind is Kind.ODOMETRY):
-        moves[steps.a] = moves[steps.b] = group.difference(state[steps.a], state[steps.b])
+        moves[steps.a] = moves[steps.b] = _speeds(steps, group.difference(state[steps.a], state[steps.b]))
     for _, factors in (chunk for each in problem.factors for chunk in each.chunks()):
         offsets = np.zeros((*factors.root.shape[:2], count))
         seen = group.to_local(state[factors.a], state[factors.b, :dim])
@@ -182,6 +182,19 @@ def _offsets(problem: Problem, state: Floats, count: int) -> Iterator[tuple[Fact
             slopes = tilts.linearised(state[factors.b], factors.value, factors.root)[1]
             offsets[..., -2:] = _TILT * slopes[..., 3:5]
         yield factors, offsets
+
+
+def _speeds(steps: Factors, moves: Floats) -> Floats:
+    """The moves in a typical step's time. A lag is a time, and poses may be uneven, or only their stamps."""
+    follows = np.append(False, steps.a[1:] == steps.b[:-1])
+    if steps.t is None or follows.sum() < 3:
+        return moves
+    took_s = np.diff(steps.t, prepend=steps.t[0])
+    if not (usual_s := np.median(took_s[follows])) > 0:
+        return moves
+    speeds = moves * np.where(follows & (took_s > 0), usual_s / np.maximum(took_s, usual_s / 100), 1)[:, None]
+    plain, timed = (np.median(np.abs(np.diff(np.linalg.norm(x, axis=1), 2))) for x in (moves, speeds))
+    return speeds if timed < 2 * plain else moves
 
 
 def _excess(bulk: Problem, problem: Problem, state: Floats) -> float:

@@ -138,12 +138,16 @@ class Factors:
     b: Ints
     value: Floats
     root: Floats
+    t: Floats | None = None  # Of steps, as they were posted.
 
     def __len__(self) -> int:
         return len(self.a)
 
     def where(self, keep: Bools | Ints | slice) -> "Factors":
-        return replace(self, a=self.a[keep], b=self.b[keep], value=self.value[keep], root=self.root[keep])
+        t = None if self.t is None else self.t[keep]
+        return replace(
+            self, a=self.a[keep], b=self.b[keep], value=self.value[keep], root=self.root[keep], t=t
+        )
 
     def chunks(self) -> Iterator[tuple[slice, "Factors"]]:
         for first in range(0, len(self), _CHUNK):
@@ -201,7 +205,7 @@ def factors_of(kind: Kind, table: Table, variables: Variables, centre: Floats) -
         value[:, : len(centre)] -= centre
     if kind is Kind.TILT:
         a = np.full(len(a), MINE)
-    return Factors(kind, _MODELS[kind], a, b, value, table.root)
+    return Factors(kind, _MODELS[kind], a, b, value, table.root, table.t if kind is Kind.ODOMETRY else None)
 
 
 def used_of(log: Log, evidence: Evidence) -> dict[Kind, Table]:

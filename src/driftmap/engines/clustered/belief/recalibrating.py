@@ -15,7 +15,7 @@ import numpy as np
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.evidence.evidence import Choice
 from driftmap.engines.clustered.path.calibration_pool import Pool
-from driftmap.engines.clustered.path.lags import lags_of, paces_of
+from driftmap.engines.clustered.path.lags import lags_of, paces_of, speeds_of
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.calibration import LAG, WHEELS, Camera, Stretch
 from driftmap.gaussian.gate import gate
@@ -110,7 +110,7 @@ def _lag_by_closures(pool: Pool, belief: Belief, store: Store, forces: Forces) -
     chain = store.chain(
         store.number_from(int(poses.min())), min(store.number_from(int(poses.max())) + 1, store.newest)
     )
-    moves = store.group.log(chain.steps.values[chain.poses[1:-1].searchsorted(poses, side="right")])
+    moves = speeds_of(chain)[chain.poses[1:-1].searchsorted(poses, side="right")]
     scores, weights = np.einsum("ni,ni->n", moves, pulls), np.einsum("ni,nij,nj->n", moves, stiffness, moves)
     misfits = np.einsum("ni,nij,nj->n", pulls, np.linalg.pinv(stiffness, hermitian=True), pulls)
     fits = misfits - scores**2 / (1 + weights) < gate(store.group.dof, 1e-3)  # With a likely lag.

@@ -58,6 +58,8 @@ class _Table:
 class Steps(_Table):
     """Odometry. Row i leads from a chain's pose i to its pose i + 1."""
 
+    spans: Floats  # How long each takes, in the usual steps of its run.
+
     @classmethod
     def build(cls, group: Group, steps: Sequence[Odometry]) -> "Steps":
         """One that was posted from the later pose is turned round, which leaves its cost the same."""
@@ -66,7 +68,7 @@ class Steps(_Table):
         if backward := [at for at, m in enumerate(steps) if m.to < m.from_]:
             moves[backward] = group.inverse(moves[backward])
             roots[backward] = _triangular(roots[backward], group.adjoint(moves[backward]))
-        return cls(np.array([m.seq for m in steps], dtype=np.int64), moves, roots)
+        return cls(np.array([m.seq for m in steps], dtype=np.int64), moves, roots, np.ones(len(steps)))
 
 
 def _triangular(roots: Floats, carries: Floats) -> Floats:

@@ -60,10 +60,16 @@ class Sensitivity:
             return fitted
         way, ends = np.vstack([0 * fitted[0], fitted.cumsum(axis=0)]), 1 + np.arange(len(fitted))
         first, last = np.maximum(ends - _PACE_STEPS, 0), np.minimum(ends + _PACE_STEPS, len(fitted))
-        pace = (way[last] - way[first]) / (last - first)[:, None]
+        time = np.append(0, (spans := self.fit.chain.steps.spans).cumsum())
+        pace = (way[last] - way[first]) / (time[last] - time[first])[:, None] * spans[:, None]
         changes = np.abs(fitted - pace)
         noise = np.minimum(np.median(changes, axis=0) / _MEDIAN_SIGMAS, self.sigmas)
         return np.where(changes > _NOISE_SIGMAS * noise, fitted, pace)
+
+    @property
+    def speeds(self) -> Floats:
+        """The same for a usual step's time."""
+        return self.moves / self.fit.chain.steps.spans[:, None]
 
     @cached_property
     def sigmas(self) -> Floats:
@@ -85,7 +91,7 @@ class Sensitivity:
         slopes = chain.steps.roots @ self._step_errors
         rows = fit.step_rows, fit.sighting_rows, chain.seen_from, chain.tracks
         on_poses, of_lag, late, moments = _loads(
-            *rows, len(fit.points), slopes, np.ascontiguousarray(self.moves)
+            *rows, len(fit.points), slopes, np.ascontiguousarray(self.speeds)
         )
         on_shape = np.zeros((fit.shape.size, slopes.shape[2]))
         on_shape[: len(of_lag), LAG] = of_lag

@@ -266,7 +266,7 @@ def _shown_by(store: Store, chain: Chain, left_out: Ints, is_blamed: bool = Fals
     if len(tilts := store.tilted(chain, lambda seqs: ~among(left_out, seqs), first=1).tilts) > 1:
         moments += _by_tilts(store, replace(loose, fit=loose.fit.tilted(tilts)), giving.moments, scale)
     # At a steady speed only noise would speak of a lag, and falsely if it is not as stated.
-    if np.ptp(times(chain.steps.roots, loose.moves), axis=0).max() < _CHANGE_SIGMAS:
+    if np.ptp(times(chain.steps.roots, loose.speeds), axis=0).max() < _CHANGE_SIGMAS:
         moments[len(moments) - 1 + LAG] = moments[:, len(moments) - 1 + LAG] = 0
     gaps, jitter = _gaps(fit, giving, scale), plain.jitter - np.log(scale)
     return plain._replace(

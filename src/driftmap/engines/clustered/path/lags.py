@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.ragged import batches, ints
 from driftmap.model.arrays import Floats, Ints
@@ -24,6 +25,11 @@ def paces_of(store: Store, believed: Paces, ids: Ints) -> Floats:
     return paces
 
 
+def speeds_of(chain: Chain) -> Floats:
+    """By step: the move in a usual step's time."""
+    return chain.group.log(chain.steps.values) / chain.steps.spans[:, None]
+
+
 def _steps_around(store: Store, ids: Ints, believed: Paces | None) -> Floats:
     """Those into the poses, and those out of them. At a run's end, one stands for both."""
     moves, numbers = np.zeros((2, len(ids), store.group.dof)), store.numbers_of(ids)
@@ -31,7 +37,7 @@ def _steps_around(store: Store, ids: Ints, believed: Paces | None) -> Floats:
         start, stop = store.run_of(numbers[own[0]])
         first, last = max(numbers[own].min() - 1, start), min(int(numbers[own].max()) + 1, stop)
         if start < stop:
-            steps = store.group.log(store.chain(first, last).steps.values)
+            steps = speeds_of(store.chain(first, last))
             moves[:, own] = steps.take(numbers[own] - first - [[1], [0]], axis=0, mode="clip")
     if believed and len(lone := np.flatnonzero([store.run_of(x) == (x, x) for x in numbers.tolist()])):
         moves[:, lone] = believed(ids[lone])

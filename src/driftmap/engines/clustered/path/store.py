@@ -7,7 +7,8 @@ depend on the log alone, and have nothing to do with where pieces are cut.
 from bisect import bisect_left, bisect_right
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from functools import partial
 from math import inf
 from typing import Any, BinaryIO
 
@@ -16,8 +17,9 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.chain import NO_TILTS, Chain, Sightings, Steps, Tilts
 from driftmap.engines.clustered.path.issued import overlap
+from driftmap.engines.clustered.path.spans import spans_of
 from driftmap.geometry import Group
-from driftmap.model.arrays import Bools, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Measurement, Odometry, PosePrior, Sighting, Survey, Tilt
 from driftmap.model.ranges import merged, ranges_of
 from driftmap.system.shelf import Shelf, bytes_of, columns_in
@@ -68,6 +70,7 @@ class _Loaded:
     sightings: list[Sighting] = field(default_factory=list)
     tilts: Tilts = NO_TILTS
     new_tilts: list[Tilt] = field(default_factory=list)
+    times_s: Floats = field(default_factory=partial(np.empty, 0))  # Of the steps in `chain`.
 
     def add(self, m: Measurement) -> None:
         if isinstance(m, Odometry):
@@ -85,12 +88,16 @@ class _Loaded:
             )
         return self.tilts
 
-    def as_chain(self, group: Group, anchor: int) -> Chain:
+    def as_chain(self, group: Group, anchor: int, step_s: Callable[[], float]) -> Chain:
         if self.chain is None:
             self.chain = Chain.build(group, anchor, self.steps, self.sightings)
         elif self.steps or self.sightings:
             more = Chain.build(group, int(self.chain.poses[-1]), self.steps, self.sightings)
             self.chain = Chain.joined([self.chain, more])
+        if self.steps:
+            self.times_s = np.append(self.times_s, [m.t for m in self.steps])
+            spans = spans_of(self.chain, self.times_s, step_s())
+            self.chain = replace(self.chain, steps=replace(self.chain.steps, spans=spans))
         self.steps, self.sightings = [], []
         return self.chain
 
@@ -290,7 +297,13 @@ class Store:
         self._keep(len(self.blocks) - 1, _Loaded())
 
     def _chain_of(self, at: int) -> Chain:
-        return self._load(at).as_chain(self.group, self.blocks[at].anchor)
+        return self._as_chain(at, self._load(at))
+
+    def _as_chain(self, at: int, loaded: _Loaded) -> Chain:
+        block = self.blocks[at]
+        return loaded.as_chain(
+            self.group, block.anchor, lambda: 0.0 if block.opens else self.step_s(block.end)
+        )
 
     def _load(self, at: int) -> _Loaded:
         if loaded := self._loaded.get(at):
@@ -298,9 +311,9 @@ class Store:
             return loaded
         loaded = _Loaded()
         if shelved := self._shelf.get(at):
-            columns, loaded.size = columns_in(shelved), self.blocks[at].size
-            loaded.chain = Chain(self.group, columns[0], Steps(*columns[1:4]), Sightings(*columns[4:11]))
-            loaded.tilts = Tilts(*columns[11:]) if columns[11:] else NO_TILTS
+            (loaded.times_s, *columns), loaded.size = columns_in(shelved), self.blocks[at].size
+            loaded.chain = Chain(self.group, columns[0], Steps(*columns[1:5]), Sightings(*columns[5:12]))
+            loaded.tilts = Tilts(*columns[12:]) if columns[12:] else NO_TILTS
         else:
             for m in read_ranges(self._read_log, np.array(self.blocks[at].seqs, np.int64).reshape(-1, 2)):
                 loaded.add(m)
@@ -311,8 +324,13 @@ class Store:
         if len(self._loaded) > _CACHED_BLOCKS:
             old, evicted = self._loaded.popitem(last=False)
             if old not in self._shelf or evicted.size != self.blocks[old].size:
-                chain = evicted.as_chain(self.group, self.blocks[old].anchor)
-                columns = chain.poses, *vars(chain.steps).values(), *vars(chain.sightings).values()
+                chain = self._as_chain(old, evicted)
+                columns = (
+                    evicted.times_s,
+                    chain.poses,
+                    *vars(chain.steps).values(),
+                    *vars(chain.sightings).values(),
+                )
                 tilts = vars(evicted.tilts).values() if len(evicted.as_tilts()) else ()
                 self._shelf.put(old, bytes_of([*columns, *tilts]))
         return loaded

@@ -1,0 +1,61 @@
+"""Logs whose poses are unevenly spaced in time."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from tests.engines.clustered.fleet.test_calibration import converged
+from tests.verdicts.mines import Camera, Mine, go, stop
+from tests.verdicts.told import MISSED, played
+
+HZ = 50
+
+
+def with_images(mine, poses):
+    return poses[(poses % 5 == 0) | (poses % 11 == 0)]
+
+
+def with_drops(mine, poses):
+    return poses[::5][np.append(True, mine.rng.random(len(poses[5::5])) > 0.15)]
+
+
+def by_distance(mine, poses):
+    way_m = np.linalg.norm(np.diff(mine.poses[0], axis=0)[:, :2], axis=1).cumsum()
+    return np.unique(np.append(0, way_m) // 0.2, return_index=True)[1]
+
+
+def stop_and_go(seed, kept, lag_s):
+    mine = Mine(seed, 60).hang_tags(5)
+    camera = Camera(every=11 if kept is with_images else 1, lag_poses=round(lag_s * HZ))
+    mine.drive(0, [go(15, 2), stop(2)] * 3, camera, hz=HZ)
+    poses = kept(mine, np.arange(len(mine.poses[0]))).tolist()
+    looks = set(poses[:: 1 if kept is with_images else 2])
+    mine.measurements[0] = [each for each in mine.measurements[0] if each.get("pose") in looks]
+    for first, last in pairwise(poses):
+        true, root_s = (
+            mine.group.between(mine.poses[0][first], mine.poses[0][last]),
+            ((last - first) / HZ) ** 0.5,
+        )
+        step = mine._noisy_pose(true, 0.009 * root_s, 0.002 * root_s) | {"from": first, "to": last}
+        mine._add(0, last / HZ, "odometry", **step)
+    mine.measurements[0].sort(key=lambda each: each["kind"] != "odometry")  # A pose comes before its looks.
+    return mine, poses
+
+
+@pytest.mark.parametrize("kept", [with_images, with_drops, by_distance])
+@pytest.mark.parametrize("seed", [0, *(pytest.param(x, marks=pytest.mark.long) for x in range(1, 6))])
+def test_a_late_camera_is_covered_however_poses_are_spaced(seed, kept):
+    mine, poses = stop_and_go(seed, kept, lag_s=0.1)
+    told = played(mine)
+    sigmas = told.nearby_sigmas(poses[::15])
+    assert np.mean(sigmas < 2.45) > 0.85 and sigmas.max() < 5, f"{MISSED} by up to {sigmas.max():.1f} sigma"
+    assert (verdict := converged(told.table)).held, verdict.detail
+
+
+@pytest.mark.parametrize("kept", [with_images, with_drops, by_distance])
+def test_a_prompt_camera_is_given_no_lag(kept):
+    told = played(stop_and_go(0, kept, lag_s=0)[0])
+    assert told.status.calibration["camera_lag_poses"].covered == 0
+    assert not told.lost() and not told.status.conflicts
+    told.require_narrow()
