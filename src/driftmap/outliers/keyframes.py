@@ -18,7 +18,7 @@ from driftmap.outliers.structure.drives import drives_of, step_ends
 
 
 def beside_slips(solution: Solution, robot: int | None, others: OtherAnswers | None) -> tuple[Ints, Floats]:
-    """The ids of that robot's poses around each step from a keyframe that may be false, and their variances."""
+    """The ids of that robot's poses around each doubtful step from a keyframe, and their variances."""
     problem = solution.problem
     ends = step_ends(problem)
     ends = ends[np.array([problem.keys.poses[x][0] == robot for x in problem.end_node[ends].tolist()], bool)]
