@@ -1,4 +1,4 @@
-# A late camera is not covered if poses come at uneven times
+# A late camera was not covered if poses came at uneven times
 
 **Found by** a tester, a model, with the unchanged programs.
 
@@ -7,4 +7,16 @@ In five of five drives the lag was not found, and `/v1/nearby` covered 22 to 40%
 
 **Cause.** The lag is counted in poses, and multiplied by the steps beside each (`chain/sensitivity.py`, `path/lags.py`). A lag that is steady in seconds fits no such number.
 
-**Test.** `tests/verdicts/test_fixes_and_uneven_poses.py`.
+**Fix.** Each step has a *span*: its time over the usual step's, from the log's `t`. The lag multiplies the step over its span. Of 16 such drives in virtual time, 15 are covered. One with a pose every 20 cm and a narrow view still shows no lag, and is 14 sigma off.
+
+| option | outcome |
+| --- | --- |
+| the mean of 20 steps, with no times | Not built: with a pose every 20 cm, all steps are alike at any speed |
+| always believe `t` | Not built: a client may stamp a whole batch alike, or by its arrival |
+| **believe a block's times unless they make its speeds rougher than its steps** | Kept. Even logs have spans of exactly one, and are as before |
+
+The audit's own estimate had the same fault, and called four of six right answers 2.5 to 2.8 times too wide. It now goes by the times too, in code of its own.
+
+**Cost.** Eight bytes a step in a robot's scratch files, and eight a measurement in the audit. A drive with keyframes still counts its lag in poses.
+
+**Tests.** `tests/verdicts/test_uneven_poses.py` and `tests/verdicts/test_fixes_and_uneven_poses.py`.

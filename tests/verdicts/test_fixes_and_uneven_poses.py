@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, Wheels, cruise, go, stop
 from tests.verdicts.told import MISSED, played
 
@@ -19,7 +19,7 @@ def test_a_fixs_unmeasured_heading_adds_no_weight(trigger):
     assert stated_m > sigma_m / count**0.5, f"the fixes count too much: a sigma of {stated_m:.3f} m"
 
 
-@open_bug_with_control(MISSED, "journal/bugs/bug-late-camera-with-uneven-poses.md")
+@with_control
 def test_a_late_camera_is_covered_if_poses_are_uneven(trigger):
     """Of the ticks of 10 ms, every tenth gets a pose, and so does each that has a picture."""
     mine, every = Mine(0, 60).hang_tags(5), 53 if trigger else 50
