@@ -67,7 +67,7 @@ def _beside_rejected(solution: Solution, ends: Ints) -> Floats:
     slopes, pose = jacobian @ moves.ravel(), nodes.searchsorted(problem.anchor[seen]).repeat(group.dim)
     scores, weights = (np.bincount(pose, slopes * each, len(nodes)) for each in (misses, slopes))
     shares = np.minimum((scores / (1 + weights)) ** 2 + 1 / (1 + weights), 1.0)
-    return np.bincount(nodes, shares * (moves[nodes] ** 2).sum(axis=1), problem.node_count)
+    return np.bincount(nodes, shares * (moves[nodes] ** 2).sum(axis=1), problem.node_count).astype(float)
 
 
 def believed_paces(solution: Solution, robot: int | None, ids: Ints) -> Floats:
