@@ -100,7 +100,7 @@ class Listening(VirtualFleet):
 
     def _judge_moment(self):
         self.verdict.moments += 1
-        drop_standby(self, LISTENER)  # A restart would.
+        drop_standby(self, LISTENER)  # It would hide a fault of the choice.
         before, self._fault = self._fault, self._fault_in(self.snapshot(LISTENER))
         if self._fault and not before:
             self._fail(f"{self._fault}; if the contact ends here, {self._probe() or 'that passes'}")

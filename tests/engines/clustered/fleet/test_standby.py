@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.belief import standby
+from driftmap.engines.clustered.sums.coverage import without_rows
 from driftmap.engines.clustered.wire import kept
 from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, lost, moments
 from tests.engines.clustered.fleet.test_mishaps import located
@@ -70,3 +71,26 @@ def test_nor_does_a_restart_after_half_a_contact_cost_anything(poses):
     table.run_for(10.0)
     assert not lost(snapshots[-1], table.rest().snapshot(1))
     assert not any(key.startswith(standby.NOTE) for key in table.hosts[1].disk.notes())
+
+
+def test_nor_does_a_kill_that_itself_ends_the_contact_before_any_solve():
+    table, _ = twice_summed(loses=lambda x: (x.channel, x.recipient) == (kept.CHANNEL, 1))
+    table.kill(OWNER)
+    table.give(1, [replace(m, t=m.t + table.now_s) for m in located(400, 1, at_once=False)])
+    table.run_for(1.0)  # A robot that drives solves only now and then.
+    had, mapper = table.snapshot(1), table.engine(1)._mapper
+    used = mapper.solving.coverage().rows()
+    table.heal()
+    until_s = table.now_s + 30.0
+    while not len(without_rows(used, mapper.solving.coverage().rows())):
+        table.run_for(0.01)
+        assert table.now_s < until_s, "the receipts came first"
+    table.run_for(0.1)  # For a step.
+    assert not mapper.solving.standby.owners
+    table.robot(1).front.exchange.save()
+    table.isolate(1)
+    table.reboot(1)
+    table.run_for(10.0)
+    snapshots = [had, table.snapshot(1)]
+    assert not lost(*snapshots), "evidence is lost"
+    assert_each_is_right(snapshots, table.logs)

@@ -8,6 +8,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from driftmap.audit.auditor import Auditor
 from driftmap.model.measurements import Closure
@@ -16,8 +17,10 @@ from driftmap.robot.sqlite_disk import read_log
 from driftmap.virtual import VirtualFleet
 from tests.engines.clustered import drives
 from tests.engines.clustered.drives import drive, tag_at
+from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Logs, renumbered
 from tests.engines.clustered.release_0_2.test_upgrade import Folder
+from tests.open_bugs import open_bug
 
 BACK = (0, 1, 3)
 
@@ -51,3 +54,11 @@ def test_the_map_is_within_a_centimetre_after_more_work_beside_kept_pulls(tmp_pa
     for robot, log in logs.items():
         left_out = [m for m in log if not within(last.evidence.included[robot], np.array([m.seq]))[0]]
         assert all(isinstance(m, Closure) and 2 in (robot, m.peer) for m in left_out)
+
+
+@pytest.mark.long
+@open_bug("closures have left", "a pull can't be revised without the robot that is gone")
+def test_the_closures_of_a_robot_that_is_gone_outlast_further_work(tmp_path, monkeypatch):
+    monkeypatch.setattr(drives, "tag_at", lambda dim, tag, gap: tag_at(dim, tag, gap) * [1, -1])
+    _, upgraded, last = worked_on(tmp_path, seed=10)
+    assert not lost(upgraded, last), "closures have left the evidence"

@@ -5,8 +5,8 @@ displaces terms that have more than it does. A sum that an outcast has added to 
 each belief leaves a copy of what it was made from. If the next lacks any of its measurements, other than an
 outcast's, queries are answered from that copy and the robot's whole log.
 
-Steps always go by the newest belief, so this changes nothing that is sent. If the contact ends while the copy
-is in use, it goes into the notes, since the archive has only the newest version of each sum.
+Steps always go by the newest belief, so this changes nothing that is sent. A copy that may be needed goes
+into the notes, since the archive has only the newest version of each sum.
 """
 
 from collections.abc import Callable, Mapping
@@ -21,6 +21,7 @@ from driftmap.engines.clustered.belief.believing import Outlook
 from driftmap.engines.clustered.belief.flaws import Flaws
 from driftmap.engines.clustered.belief.stock import Stock
 from driftmap.engines.clustered.belief.used_before import UsedBefore
+from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.issuing.losses import GRACE_S
 from driftmap.engines.clustered.path.issued import overlap
 from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
@@ -110,11 +111,11 @@ class Standby:
             self.give_way()
         return self._rested_s if now_s < self._rested_s else inf
 
-    def take_notes(self, is_alone: bool) -> dict[bytes, bytes | None]:
-        """In company the rest comes within moments, and every robot of a fleet would write its whole map."""
+    def take_notes(self, holdings: Holdings, raw: RawRecords) -> dict[bytes, bytes | None]:
+        """It needs no solve to see that something more is displaced, and a kill may come before the next."""
         if self._noted is self._frozen:
             return {}
-        if self._frozen and self.owners and is_alone:
+        if self._frozen and (self.owners or self._frozen().stock.is_upset_by(holdings, raw)):
             self._noted, stock = self._frozen, self._frozen().stock
             note = _Note(stock.to_bytes(), self._used.rows().tolist(), self._logged, stock.holdings.outcasts)
             return {self._key: msgspec.msgpack.encode(note)}

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from driftmap.engines.clustered.evidence.raw import RawRecords
+from driftmap.engines.clustered.evidence.raw import Item, RawRecords
 from driftmap.engines.clustered.evidence.relics import Relics, key_of
 from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.sums.coverage import Coverage
@@ -43,6 +43,11 @@ class Stock(NamedTuple):
         holdings.lifting = [holdings.sums[held.name] for held in holdings.lifting]
         return Stock(holdings, detached(self.raw), detached(self.relics), detached(self.delivery))
 
+    def is_upset_by(self, holdings: Holdings, raw: RawRecords) -> bool:
+        """Whether those later ones have a sum or a term that has come to be displaced."""
+        displaced = _displaced(holdings, raw)
+        return bool(displaced) and not displaced <= _displaced(self.holdings, self.raw)
+
     def to_bytes(self) -> bytes:
         holdings = self.holdings
         stored = _Stored(
@@ -74,6 +79,11 @@ class Stock(NamedTuple):
         for term in stored.unsent:
             delivery.adopt(term, is_flooded=False)
         return cls(holdings, raw, kept, delivery)
+
+
+def _displaced(holdings: Holdings, raw: RawRecords) -> set[Side | Item]:
+    overlapped = (item for terms in raw.terms.values() for item in terms if holdings.meets(item.rows))
+    return {*holdings.displaced(), *(x for x in overlapped if not all(holdings.has(*row) for row in x.rows))}
 
 
 def _whole(held: HeldSum) -> SumNews:
