@@ -28,7 +28,7 @@ The copy would hide a fault of the choice itself. So the tests that end a contac
 
 **Cost.** Each solve makes shallow copies of the tables of sums and records, which took 0.1 to 0.5% of the solves' time in two schedules. I did not measure 400 robots. While the copy is in use a query solves twice, and peers' evidence is up to 30 s older, as its ages say.
 
-**What is left.** The copy is not on the disk. If a contact ends between a sum and its receipts, the evidence goes at a restart, after 10,000 more measurements, or in the company of robots that have no receipt either.
+**What is left.** The copy [outlasts a restart](bugs/bug-restart-loses-the-standby.md). But if a contact ends between a sum and its receipts, the evidence goes after 10,000 more measurements, or in the company of robots that have no receipt either.
 A copy with an outcast's evidence is never used, so a drive that is cast out still makes a dip.
 
 ## What a guard refuses
@@ -57,5 +57,8 @@ At the guard's edge the bound makes it one draw in seven. A tester, a model, tun
 A robot that has had one life keeps the three sigmas, since its exact pin is on its way. So does the warning on raw path.
 
 The bound in 110051 [was mistaken](bugs/bug-drag-of-a-whole-pin.md). Schedule 9920025 is still refused, with a bound of 7.9 mm for a real error of 4.8.
-In 47 two lives cut one raw piece at poses 2 and 5. No record has the path between those, so one closure stays out.
-In 90018 one life's raw piece spans the other's pins, which costs nine tight closures.
+Schedules 47 and 90018 needed no guard, but [every cut of both lives](recutting.md).
+
+A second look at the regression found no way out. `test_a_mild_closure_just_beyond_the_guard_is_used` and `test_a_closure_that_is_used_at_a_logs_end` have the same sensors and the same closure's sigma, and differ only in noise that no robot can see.
+So any limit fails one of them. Saying `stalled` between 1.5 and 3 sigmas fails the first too, since it must settle. Only more data can serve both: a keeper could hold every eighth pose of each piece, at an estimated 70 B a piece,
+from which an owner would work out the lost path's pull. That changes every keeper's letters, and was not built. Sharp closures of a dead robot's shorter life would need the same on every holder.

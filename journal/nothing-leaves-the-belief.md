@@ -49,5 +49,6 @@ Later runs, each on seeds that the code before it had not seen:
 ## What is left
 
 The errors of 13 to 20 mm seem to have one root, which the [first pin's](bugs/bug-opening-pin.md) is known to have: a term changes a conditional, and can arrive without it.
-Leaving such terms raw is exact, but makes records pile up. The cure that we would try next is to let a term name a record as a need. It would wait in a boundary, with a former in its place.
+Both known cases have since been mended by their owners, which leave [a step raw](bugs/bug-opening-pin.md) or [promote a closure](bugs/bug-force-outruns-a-bearing-pin.md) where that would be felt.
+The full cure would be to let a term name a record as a need. It would wait in a boundary, with a former in its place.
 That would not serve `recut-live-102`, where closures' forces change the conditionals of another robot than the term's owner. That robot may never hear that the term was added.

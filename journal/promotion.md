@@ -121,7 +121,7 @@ A closure is promoted in these cases:
 
 - It is trusted, is within one robot, is on raw path, or has ends with no tags in common.
 - It is at a stopped robot's newest poses, where the map ends.
-- It is beside a prior or raw path.
+- It is beside a prior or raw path, or [would move a pin](bugs/bug-force-outruns-a-bearing-pin.md) from which either hangs.
 - The map may still move its poses by much, or its crowd of closures leaves out over 1% of the map's stiffness, as most do on new ground in 3D.
 
 Its pull is still agreed by letter, so that the closures beside it feel it. As the owner drives, it asks the peer again at growing intervals, and the same rule decides whether the closure retires.

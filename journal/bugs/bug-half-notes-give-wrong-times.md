@@ -11,6 +11,6 @@ fills a new one with only its later notes. Their stamp fits the log, so the next
 
 In virtual time, such a robot also stayed `stalled` without the forces of 154 closures to a dead peer, though a keeper was in reach. It gets them back if all its notes are lost.
 
-**Fix.** None yet. A life whose notes were deleted could end, as it does after damage to the archive, or mark its later notes as partial.
+**Fix.** That life now marks its later notes as partial, and the next start does without them all, as if they were lost. Ending the life would have served too, at the cost of a restart.
 
 **Test.** `test_poses_keep_their_times_after_a_write_meets_a_bad_sector`.

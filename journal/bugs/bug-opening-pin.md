@@ -12,9 +12,16 @@ At 20 poses a second in 2D that is the first. At 3 poses a second, or if measure
 
 **A wrong guess.** We tried to spare the pins whose two sides share a frame's worth of tags, since the tags then tie them too. With pauses every few seconds, 5 of 16 runs were still 11 to 21 mm off.
 
-**Still open.** The first pose of a run is such a pin too. If measurements pause in the first seconds, and a contact ends just after the next term, a peer is 10 to 48 mm off, in about one run of `halting` in ten.
-The same rule mends it, but then even an unbroken 3D drive pays the cost above. We also tried it only where the first pose's correlation with the end of the path is over 0.05 ([the patch](../first-pin.patch)).
-That passed `halting-gaps-13`, the run of 48 mm (`halting lossy 501`) and 19 fresh runs. It did not land, since its raw step breaks the bound on raw pieces in `test_restarts_out_of_range_leave_only_lone_steps`, and the frozen schedules were not run with it.
-A full fix needs an increment that can name a record as a need, so that it waits for the conditional. That would also remove the cost.
+**The first pose of a run** is such a pin too. If measurements paused in the first seconds, and a contact ended just after the next term, a peer was 10 to 48 mm off, in about one run of `halting` in ten.
 
-**Tests.** The trials `bare` and `halting-gaps-5` of `test_ended_contacts.py`. `halting-gaps-13` is the open part.
+| when later path outdates that pin | result |
+| --- | --- |
+| always | Exact, but even an unbroken 3D drive pays the cost above |
+| where its correlation with the path's end is over 0.05 | It passed `halting-gaps-13` and 20 other runs. But it left a raw step in `demo`, for a turn of about 0.13 mrad, and so broke a bound on raw pieces |
+| let an increment name a record as a need | Not built. It would remove the cost too, but changes the format of every sum |
+| **where the path's end can turn it by 0.5 mrad a sigma** | It passes `halting-gaps-13`, and the bound. The two runs that were 14 and 48 mm off had 1.5 and 4.2 mrad |
+
+Of 50 first pieces in 14 frozen schedules, four had that much, none with a pause. So the bug needed no pause, only few tags at the start. Each such drive now costs a raw step and two conditionals.
+A smaller turn still goes unstated, and would show on a lever of some tens of metres. None of 20 fresh runs of the detector showed it.
+
+**Tests.** The trials `bare` and `halting-gaps-5` of `test_ended_contacts.py`. `halting-gaps-13` is of the first pose.

@@ -9,4 +9,7 @@ But `/v1/robots` gives pose 300, at 27 mm and 1.9 mrad from the batch of that ev
 **Cause.** A report rides in the robot's state, which travels apart from the terms and may come later. `located` works a report out from the path up to its pose, so it knows nothing of
 later sightings, which move that pose in the batch. `last_poses` gives it however much later path the belief uses.
 
+**Tried.** At a stop the report waits until its robot is done, so that the stop costs one record. In the test it is 40 ms behind the path. Sending it at once closes that gap there, but the two still travel apart,
+and each of 400 robots would flood one more record while the fleet already misses its 30 s. A report of a pose far enough back would be right with or without later path, but some seconds older for every caller. Neither is in.
+
 **Test.** `test_a_peers_last_pose_is_at_the_batch_if_the_contact_ends_just_after_its_last_path` in `tests/engines/clustered/fleet/test_recorded_finds.py`.

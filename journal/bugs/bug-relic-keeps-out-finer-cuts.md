@@ -1,4 +1,4 @@
-# One closure's relic keeps out the finer cuts of raw path. Open
+# One closure's relic keeps out the finer cuts of raw path
 
 **Found by** the fault search, in schedule 130318.
 
@@ -12,4 +12,6 @@ That tag moved in the middle of one summed piece, and the judge gave a sound tag
 With those three lines patched in, the 126 mm came back. Tags 5 and 8 were both disputed, and two adjoining terms each had the second place of one of them. A joint has one variable for each tag, so it probably can't suit both.
 Without the patch, the same mine passed under seven subsets of the schedule's faults, so no test shows that error.
 
-**Test.** Case 130318 of `tests/virtual/test_minorities.py`, as an expected failure.
+**Fix.** Those three lines are back, now that [the 126 mm](bug-joint-between-two-places.md) are mended. A closure's relic also [no longer needs the relic terms](bug-relics-go-before-their-closure.md) of its path.
+
+**Test.** Case 130318 of `tests/virtual/test_minorities.py`.

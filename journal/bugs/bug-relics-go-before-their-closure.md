@@ -8,6 +8,9 @@
 
 **Fix.** An owner's relics stay while one of its live closures' terms is out, and its live terms need a relic.
 
-**Still open** where no peer has heard the first terms before they are withdrawn, as at that schedule's own loss. Only the owner could keep them then, and it keeps no relics of its own terms.
+**Where no peer had heard the terms** before they were withdrawn, as at that schedule's own loss, they were still lost, since an owner kept no relics of its own terms.
 
-**Test.** `test_relics_stay_for_a_closures_term_that_is_withdrawn_just_after_them`.
+Keeping all of them made it worse. The relic terms of the path kept out its raw pieces, which had since been cut at new pins, and 18 closures stayed out.
+So the owner keeps only its closures' terms, and such a relic may rest on raw path, as it always could at the peer's end. Raw pins near it lack its force, except in their owner's answers.
+
+**Tests.** Case 130160 of `tests/virtual/test_minorities.py`, and `test_relics_stay_for_a_closures_term_that_is_withdrawn_just_after_them`.

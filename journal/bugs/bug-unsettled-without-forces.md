@@ -6,4 +6,7 @@
 
 **Cause.** The force went with its notes, and it has not got a copy back. See [keepers of ends](../keepers-of-ends.md).
 
-**Tests.** `tests/open_schedules.toml`, under `settles`.
+**Tried.** With two keepers for each end ([the patch](../two-keepers.patch)), 8500049 passes. Schedule 9800220 still ends 1.25 and 1.30 mrad off at its two losses, and 8700153 has no third robot.
+It would double the copies, which are 1.2% of all bytes, and neighbours tend to be out of reach together. So it is not in.
+
+**Tests.** `tests/open_schedules.toml`, under `settles`, `test_absent_keepers.py`, and case 8700153 of `test_untraced_cases.py`.
