@@ -1,7 +1,7 @@
 # A holder cuts one life's raw piece where another life has
 
 **The problem.** Two lives of a robot cut the same raw path at different pins, and the robot dies or loses its log. Closures name the cuts of both, and a belief could use only one telling.
-Schedules 47 and 90018 lost one and nine closures that had been in use, and so did one of 300 fresh schedules (18000232). Release 0.5.0 passed the first two.
+Schedules 47 and 90018 lost one and nine closures that had been in use, and so did one of 300 fresh schedules (18000232). With the engine of 0.5.0, no evidence shrank in the first two.
 
 Printing each holder's records showed three shapes.
 
@@ -24,7 +24,7 @@ I had taken 90018 for pins inside a raw piece, as the earlier note did. That was
 The last uses `path/remainder.py`, which keeps the third-order terms. Each rest then begins the other life's next piece, so one pass along the path gives both tellings every cut.
 `fullest` chooses once with the records and once with the rests, and takes the second only if it uses more, or needs no rough pin. `evidence/choosing.py` is unchanged.
 
-**How exact it is.** In 36 drawn pairs of tellings among tags, in 2D and 3D, 17 gave pieces that covered the whole path. Those were within 0.3 mm of the batch, with at least 0.997 of its sigmas, after up to 292 subtractions.
+**How exact it is.** In 36 drawn pairs of tellings among tags, in 2D and 3D, 16 gave pieces that covered the whole path. Those were within 0.3 mm of the batch, with at least 0.997 of its sigmas, after up to 292 subtractions.
 In the others a greedy cover left a gap, probably since some cut was too far into a piece. A cut is made only where the piece's first pose still has a tenth of its hold, since rounding grows with the inverse square of that.
 So a pin deep inside a long tagged piece can still stay out.
 

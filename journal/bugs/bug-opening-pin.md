@@ -21,7 +21,7 @@ At 20 poses a second in 2D that is the first. At 3 poses a second, or if measure
 | let an increment name a record as a need | Not built. It would remove the cost too, but changes the format of every sum |
 | **where the path's end can turn it by 0.5 mrad a sigma** | It passes `halting-gaps-13`, and the bound. The two runs that were 14 and 48 mm off had 1.5 and 4.2 mrad |
 
-Of 50 first pieces in 14 frozen schedules, four had that much, none with a pause. So the bug needed no pause, only few tags at the start. Each such drive now costs a raw step and two conditionals.
+Of 52 first pieces in 14 frozen schedules, three had more than that, and all three were of the usual length. So the bug needed no pause, only few tags at the start. Each such drive now costs a raw step and two conditionals.
 A smaller turn still goes unstated, and would show on a lever of some tens of metres. None of 20 fresh runs of the detector showed it.
 
 **Tests.** The trials `bare` and `halting-gaps-5` of `test_ended_contacts.py`. `halting-gaps-13` is of the first pose.
