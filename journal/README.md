@@ -68,6 +68,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A closure belongs to a drive by the evidence](closures-by-evidence.md)
 - [Who keeps an id](who-keeps-an-id.md)
 - [Two tellings of one path meet](joining-two-tellings.md)
+- [A holder cuts one life's raw piece where another life has](recutting.md)
 
 ## False measurements
 
