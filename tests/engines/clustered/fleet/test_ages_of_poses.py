@@ -1,0 +1,36 @@
+"""A peer's last pose is as old as the measurement that introduced it."""
+
+import pytest
+
+from driftmap.model.measurements import Odometry
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_planners_covers import PRIOR
+from tests.engines.clustered.fleet.test_whereabouts import others
+from tests.open_bugs import open_bug_with_control
+
+
+def require_age(table, stored_s):
+    assert others(table, 0)[1]["age_s"] == pytest.approx(table.now_s - stored_s, abs=1), "wrong age"
+
+
+@open_bug_with_control("wrong age", "a pose that no step of its run leads to is dated by seq 0")
+def test_a_pose_from_a_keyframe_has_its_true_age(trigger):
+    log = [PRIOR]
+    for pose in range(1, 201):
+        start = (pose - 1) // 5 * 5 if trigger else pose - 1
+        value, sigma = [0.1 * (pose - start), 0, 0], [0.003, 0.003, 0.0007]
+        log.append(Odometry(seq=0, t=pose / 10, from_=start, to=pose, value=value, sigma=sigma))
+    require_age(Table({0: [], 1: renumbered(log)}).rest(), 20)
+
+
+@open_bug_with_control("wrong age", "only the life that saw the clock step knows of it")
+def test_a_restart_keeps_ages_true_after_a_slow_clock_is_put_right(trigger):
+    table = Table({0: [], 1: renumbered([PRIOR, *drive(2, 100)])})
+    table.jump_clock(1, -600.0)
+    table.rest().jump_clock(1, 600.0)
+    table.run_for(10)
+    if trigger:
+        table.reboot(1)
+    table.run_for(10)
+    require_age(table, 5)
