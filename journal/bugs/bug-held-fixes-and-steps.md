@@ -1,0 +1,13 @@
+# A held position fix or a repeated step is believed
+
+**Found by** a tester, a model, with the unchanged programs.
+
+**How it showed.** A vehicle gets a fix each second for 10 s, and enters a tunnel with no tags. Its receiver then repeats the last fix for 30 s. In three of four drives some of those were kept and true steps were rejected.
+Poses were 20 to 47 sigma off, and `/v1/pose` 50 to 82 m. Conflicts were listed, but their covers fell short. Without the repeats, nothing was rejected.
+
+Likewise, an odometry driver repeats its last step for 10 s, among tags that are 5 or 10 m apart, in a winding tunnel. In three of three drives, poses ended 6 to 11 sigma off with no conflict.
+In two, no step was rejected, and sound tags were disputed instead.
+
+**Cause.** Not traced. Nothing notices that the values repeat digit for digit, which noise never does, so each counts as a new measurement. [A detector that hangs](bug-frozen-detector.md) is of the same kind.
+
+**Tests.** `tests/verdicts/test_sensors_that_repeat_themselves.py`.
