@@ -11,4 +11,6 @@
 **Cause.** Nothing notices a log that is longer than the folder's records say. `Entries.vouch_for` in `fleet/folders/ledger.py` compares only the last measurement that it saw.
 `Succession._summary` takes the whole log for the last scenario's, so `recorded` stays false, and `check` skips the test for repeats.
 
+**Fix.** The ledger vouches for no log that has grown since it was closed, so the robots meet. A log that ends after the last input did counts as recorded, so the next day is tested for repeats. Both scripts are now refused with the cause.
+
 **Tests.** `test_a_later_disk_is_not_fed_its_own_day_again` and `test_the_robots_meet_if_one_has_a_later_disk`.

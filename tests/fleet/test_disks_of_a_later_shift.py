@@ -9,7 +9,7 @@ from driftmap.fleet.plan import Plan
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Odometry
 from tests.fleet.days import drive, record, stored, work
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
 def take_disk(out, later):
@@ -17,7 +17,7 @@ def take_disk(out, later):
     shutil.copytree(later / "robots/0", out / "robots/0")
 
 
-@open_bug_with_control("it is fed Tuesday again", "the folder doesn't know that the seed has been used")
+@with_control
 def test_a_later_disk_is_not_fed_its_own_day_again(tmp_path, trigger):
     out, options = tmp_path / "out", {"robots": 2, "overrides": {"duration_s": 2}}
     work(out, "demo", **options)
@@ -30,7 +30,7 @@ def test_a_later_disk_is_not_fed_its_own_day_again(tmp_path, trigger):
     assert len(set(steps)) == len(steps), "it is fed Tuesday again"
 
 
-@open_bug_with_control("they don't meet", "a log that is longer than the ledger says is vouched for")
+@with_control
 def test_the_robots_meet_if_one_has_a_later_disk(tmp_path, trigger):
     """It holds its peer's Tuesday too. In the control there is no ledger."""
     days = [record(tmp_path / f"day{n}", {0: drive(2 * n), 1: drive(2 * n + 1)}) for n in range(3)]

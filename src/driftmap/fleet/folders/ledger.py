@@ -45,9 +45,10 @@ class Entries(msgspec.Struct):
         """Whether the log there is known to hold nothing but what that robot has been working on.
 
         A folder that these entries never saw may be from a later shift, and hold its evidence with no log.
+        So may one whose log has grown since.
         """
         is_empty = _tip_at(disk, 0) is None and (robot in self.used or not any(disk.glob("*")))
-        is_known = robot in self.tips or is_empty
+        is_known = is_empty or (robot in self.tips and _tip_at(disk, self.used.get(robot, 0)) is None)
         return is_known and not self.rewound and not self.is_swapped(robot, disk)
 
     def sure_tips(self) -> dict[int, _Tip]:

@@ -205,6 +205,8 @@ class Succession:
         # A vehicle that was added to an input's fleet is fed by a client, on a clock of its own.
         timed = logs.keys() & day.robots if day and not isinstance(day, Waiting) else logs.keys()
         fed_t = {before.shifts: (before.end_t, before.end_t + day.duration_s)} if day else {}
+        # A disk from a later shift than this folder's last has a day whose seed is not on record.
+        recorded |= any(logs[robot].end_t > last_t + 1e-3 for _, last_t in fed_t.values() for robot in timed)
         return Earlier(
             shifts=before.shifts + 1,
             robots=pasts,
