@@ -1,10 +1,13 @@
 """Logs that a recorded run under faults showed to be answered wrongly."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.table import Table
 from tests.open_bugs import with_control
+from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise, go, stop
 from tests.verdicts.told import Told, played
 
@@ -65,3 +68,16 @@ def test_a_step_that_is_posted_backwards_widens_nothing(trigger):
         first = mine.of_kind("odometry")[0]
         first |= {"from": 1, "to": 0, "value": mine.group.inverse(np.array(first["value"])).tolist()}
     played(mine).require_narrow()
+
+
+@pytest.mark.parametrize("kind", ["stuck_wheels", "spin"])
+@pytest.mark.parametrize("seed", [0, *(pytest.param(x, marks=pytest.mark.long) for x in range(1, 10))])
+def test_late_sightings_refute_steps_that_were_shared_before_they_came(seed, kind):
+    trial = Trial(seed)
+    light = {"robots": 1, "shifts": 1, "dim": 2, "has_tilts": False, "keyframe_steps": 1, "speed_m_s": 1.0}
+    camera = ["plain", "sharp", "positions"][seed % 3]
+    trial.kind, trial.rig = kind, replace(trial.rig, late_s=20, hz=2, sightings_hz=9, camera=camera, **light)
+    told = played(mine := trial.mine())
+    told.require_undisputed()
+    told.require_kept("sighting")
+    assert any(mine.measurements[0][seq].get("false") for _, seq in told.snapshot.evidence.rejected)
