@@ -26,8 +26,6 @@ def test_a_drawn_fleet_covers_the_truth(first):
 
 
 OPEN = {
-    100126: "two looks show that a surveyed tag has moved, and one of them is in a sum",
-    100605: "the sightings that show a spin come 20 s late",
     100630: "a sharp camera's tag size is 6% wrong",
 }
 

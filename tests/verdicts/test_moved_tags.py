@@ -7,6 +7,7 @@ import pytest
 
 from tests.engines.clustered.fleet.test_small_moves import TAG, passes
 from tests.open_bugs import open_bug, open_bug_with_control, with_control
+from tests.verdicts.drawn.rigs import DrawnMine
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.knocks import Knock
 from tests.verdicts.mines import (
@@ -16,9 +17,7 @@ from tests.verdicts.mines import (
     cruise,
     there_and_back,
 )
-from tests.verdicts.told import (
-    played,
-)
+from tests.verdicts.told import MISSED, played
 
 
 def require_both_places(mine, tag):
@@ -56,6 +55,40 @@ def test_a_tag_that_is_knocked_in_view_bends_no_map(trigger):
     told = played(mine)
     told.require_undisputed(but=[2])
     told.require_covered(6)
+
+
+def seldom_seen(seed):
+    """A surveyed tag moves by 10 to 30 cm while the second of two slow cameras is near it."""
+    rng, trial = np.random.default_rng(seed), Trial(100126)
+    mine = DrawnMine(seed, replace(trial.rig, sightings_hz=rng.uniform(0.6, 2), hz=10))
+    mine.move_tag(0, rng.uniform(0.1, 0.3) * np.array([np.cos(seed), np.sin(seed)]), mine.drive_s / 2)
+    mine.work()
+    return mine
+
+
+SELDOM_SEEN = {
+    300049: "in the middle of a piece",
+    300006: "both looks are rejected",
+    300004: "one sum has both places",
+    300023: "a sum and pieces each show a little",
+    300031: "long wheels would do as well",
+}
+
+
+@pytest.mark.parametrize("seed", SELDOM_SEEN, ids=SELDOM_SEEN.get)
+def test_a_surveyed_tag_covers_a_move_that_few_looks_show(seed):
+    told = played(mine := seldom_seen(seed))
+    told.require_undisputed(but=[0])
+    told.require_covered(6, tags=mine.tags_at(np.inf))
+
+
+def test_and_one_that_two_sums_show_by_a_look_each():
+    assert not Trial(100126).run().failures
+
+
+@open_bug(MISSED, "the sum has averaged the two places, and is too near the survey to be doubted")
+def test_and_one_that_a_sum_hides():
+    played(mine := seldom_seen(300008)).require_covered(6, tags=mine.tags_at(np.inf))
 
 
 @open_bug_with_control("the move is not disputed", "two passes may differ by more than their noise explains")

@@ -6,6 +6,7 @@ journal/moves-by-all-sightings.md has the reasons.
 """
 
 from dataclasses import replace
+from itertools import compress
 
 import numpy as np
 
@@ -61,9 +62,20 @@ def select_despite_moves(problem: Problem) -> Selection:
     # A dispute has paid for its tag already.
     paid = TAG * len(best.disputed.intersection(problem.keys.ids_of(nodes).tolist()))
     if not (saved := best.cost - paid - found.cost_beside(best)) > 0:
-        return best
+        return _covering(best, found, nodes)
     found = replace(found, cost=found.cost + min(TAG * len(moves), paid + saved))
     return _as_copies(found, problem, moves)
+
+
+def _covering(best: Selection, parted: Selection, nodes: Ints) -> Selection:
+    """The other places, where a calibration explains those moves as well."""
+    problem, frames = parted.solution.problem, parted.inliers.frames
+    others = problem.keys.find_landmarks(problem.keys.landmarks[-len(nodes) :])
+    points = parted.inliers.values[others, : problem.group.dim]
+    sigmas_m = np.sqrt(np.einsum("nii->n", parted.solution.marginals.of_gaps(nodes, others)).clip(0))
+    is_new = (frames[nodes] == best.inliers.frames[nodes]) & ~np.isin(nodes, [x[0] for x in best.elsewhere])
+    places = compress(zip(nodes.tolist(), points, sigmas_m.tolist(), strict=True), is_new)
+    return replace(best, elsewhere=[*best.elsewhere, *places])
 
 
 def _moves_in(selection: Selection) -> list[Move]:

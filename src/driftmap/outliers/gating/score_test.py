@@ -8,6 +8,7 @@ Rao's score test, and is χ² with a degree of freedom for each axis.
 import numpy as np
 from scipy.sparse import csr_array
 
+from driftmap.gaussian import regular
 from driftmap.gaussian.cholesky import Sparse
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.ragged import runs, spans
@@ -21,6 +22,14 @@ def chi2_of_tracks(tester: Tester, ends: Ints, track: Ints) -> Floats:
     """The ends have labels from 0 up, and those with one label move together."""
     residual, predicted, roots = _scores(tester, ends, track)
     return tester.chi2s(residual, predicted, np.linalg.norm(roots, axis=(1, 2)))[0]
+
+
+def likeliest_moves(tester: Tester, ends: Ints, track: Ints) -> tuple[Floats, Floats]:
+    """By label: that χ², and how far from their landmark those ends would go."""
+    residual, predicted, roots = _scores(tester, ends, track)
+    variances, axes = tester.unexplained(predicted, np.linalg.norm(roots, axis=(1, 2)))
+    gives = times(axes, times(axes.mT, residual) / variances)
+    return (residual * gives).sum(axis=1), -regular.solve(roots, gives[..., None])[..., 0]
 
 
 def chi2_of_moves(tester: Tester, ends: Ints, moves: Floats) -> Floats:

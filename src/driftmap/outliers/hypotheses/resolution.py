@@ -262,7 +262,7 @@ class Resolution:
             for place in self._spots(seen, int(self.frames[landmark])):
                 is_apart = float(np.linalg.norm(self.values[landmark, :dim] - place.point)) > NEAR_M
                 # A nearer place counts if it is no mere tail of a real sensor: nearly all of them are there.
-                is_whole = len(place.singles) >= max(DISPUTING, len(seen) - len(seen) // DISPUTING)
+                is_whole = len(place.singles) >= len(seen) - len(seen) // DISPUTING
                 is_apart = is_apart or (is_whole and self._are_of_a_move(ints(place.singles)))
                 if is_apart and not self._is_a_misreading(landmark, place):
                     self.disputed.add(self._id(landmark))
