@@ -1,6 +1,7 @@
 """Ranges alone fit a place and its mirror image. The better is taken, and error bars cover both."""
 
 import json
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -8,7 +9,9 @@ import pytest
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.review import review
+from driftmap.gaussian import effort
 from driftmap.model.measurements import Sighting, Survey
+from driftmap.outliers import map_graph, mirrors
 from driftmap.robot.queries import NearbyQuery
 from driftmap.virtual.questions import ask_all
 from tests.audit.worlds import widened
@@ -104,3 +107,33 @@ def test_with_a_prior_on_each_they_tell_the_side_and_lose_no_range():
     assert_kept(table := Table({0: drive(110, RANGE_ALONE, WALL, poses=200), 1: second}).rest())
     answer = table.snapshot(0)
     assert not len(answer.evidence.rejected) and (answer.landmarks.means[:, 1] < -2).all()
+
+
+def test_no_further_side_is_solved_once_the_allowance_is_spent(monkeypatch):
+    """Two drives beside one wall make every search: of single beacons, of both frames, and of the wall."""
+    sided, solves = map_graph.sided, list[Counter]()
+
+    def counting(name):
+        method = getattr(mirrors._Sides, name)
+
+        def counted(*arguments):
+            solves[-1][name] += 1
+            return method(*arguments)
+
+        monkeypatch.setattr(mirrors._Sides, name, counted)
+
+    def sided_with_no_allowance(*arguments):
+        solves.append(Counter())
+        effort.spend(effort.ALLOWANCE)
+        return sided(*arguments)
+
+    counting("_flipped")
+    counting("_linked")
+    monkeypatch.setattr(map_graph, "sided", sided_with_no_allowance)
+    first = drive(101, RANGE_ALONE, WALL, poses=200)
+    table = Table({0: first, 1: lost(1, tags=WALL, start=(3.0, -1.0, 0.0))})
+    table.run_shift()
+    table.run_for(10.0)
+    # It must close the linkage once for the other frame's sides, and once for its answer.
+    assert solves[-1] == {"_linked": 2}
+    assert table.status(0).state == "stalled" and "mirror images" in table.status(0).reason
