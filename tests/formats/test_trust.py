@@ -36,6 +36,21 @@ def test_the_only_edge_between_two_sessions_is_a_closure_unless_it_leads_to_the_
         assert ["lone_edges" in note for note in source.notes] == [True] * (setting is None)
 
 
+VERTICES = {
+    "along the edge": (lambda n: (n, 0) if n < 20 else (n - 15, 1.5), True),
+    "all at the origin": (lambda n: (0, 0), True),
+    "at random": (lambda n: np.random.default_rng(n).normal(0, 10, 2), True),
+    "each session from the origin": (lambda n: (n % 20, 0), False),
+}
+
+
+@pytest.mark.parametrize(("place", "is_trusted"), VERTICES.values(), ids=VERTICES)
+def test_nor_is_that_one_odometry_if_the_vertices_follow_every_step_but_not_it(write, place, is_trusted):
+    vertices = "".join("VERTEX_SE2 {} {} {} 0\n".format(n, *place(n)) for n in range(40))
+    path = write("a.g2o", f"{vertices}{steps(0, 19)}{steps(20, 39)}EDGE_SE2 5 20 0 1.5 0 {NOISE}\n")
+    assert [m.trusted for m in items(open_source(path, robots=1), Closure) if m.value[1]] == [is_trusted]
+
+
 def tagged(misread):
     """Tags every 4 m, in view for 5 m each way. `misread` has the ids that some sightings get instead."""
     rng, lines = np.random.default_rng(0), steps(0, 40)

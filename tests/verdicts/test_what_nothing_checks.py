@@ -2,15 +2,21 @@
 
 import json
 
+import pytest
+
 from driftmap.audit.auditor import Auditor
 from driftmap.formats import open_source
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.problem import Problem
 from driftmap.geometry import GROUPS
+from driftmap.outliers.selection import select
 from driftmap.robot.queries import NearbyQuery
 from tests.engines.clustered.fleet.table import Table, logs_in
 from tests.formats.test_trust import NOISE, steps
 from tests.open_bugs import open_bug, open_bug_with_control
 from tests.outliers import worlds
 from tests.outliers.stories import belief_of
+from tests.outliers.test_silent_losses import assert_protected
 from tests.verdicts.mines import Camera, Mine, cruise
 from tests.verdicts.told import MISSED, played, worst_sigmas
 
@@ -29,15 +35,24 @@ def test_a_closure_beside_a_peers_prior_counts_in_the_protection_level(trigger):
         assert tag["protection_m"] > batch.seen_from(0, 250, tag["id"]) - 1e-4, "the level is too low"
 
 
-@open_bug(MISSED, "it passes, and is all that places its tag in the mine's frame")
-def test_a_false_survey_beside_a_local_frame_in_space_is_covered():
-    claims, _, tags = worlds.world(GROUPS[3], 21, ["survey"])
-    assert worlds.worst_sigmas(belief_of(GROUPS[3], claims), tags) < 6, MISSED
+def test_a_false_survey_beside_a_local_frame_in_space_fits_as_a_true_one_would_and_is_protected():
+    """It is 12 cm off. The other evidence is that of a mine whose tag is there, so no cover can be owed."""
+    group = GROUPS[3]
+    claims, [false], tags = worlds.world(group, 21, ["survey"])
+    used, rest = (select(Problem(group, some)) for some in (claims, [x for x in claims if x is not false]))
+    assert (used.cost - rest.cost) * gate(group.dof) < gate(group.dim, 0.25)
+    assert worlds.worst_sigmas(belief_of(group, claims), tags) > 6
+    assert_protected(group, 21, ["survey"])
 
 
-@open_bug(MISSED, "the same file may be of a branch, whose only edge is its odometry")
-def test_a_false_edge_into_a_later_drive_places_nothing_wrongly(tmp_path):
-    (path := tmp_path / "a.g2o").write_text(f"{steps(0, 19)}{steps(20, 39)}EDGE_SE2 5 20 0 1.5 0 {NOISE}\n")
-    table = Table(logs_in(open_source(path, robots=1))).rest()
+BRANCH = open_bug(MISSED, "the same file may be of a branch, whose only edge is its odometry")
+
+
+@pytest.mark.parametrize("has_vertices", [True, pytest.param(False, marks=BRANCH)])
+def test_a_false_edge_into_a_later_drive_places_nothing_wrongly(tmp_path, has_vertices):
     places = [(pose % 20, 30 * (pose // 20)) for pose in range(40)]
+    vertices = "".join(f"VERTEX_SE2 {n} {x} {y} 0\n" for n, (x, y) in enumerate(places)) * has_vertices
+    edges = f"{steps(0, 19)}{steps(20, 39)}EDGE_SE2 5 20 0 1.5 0 {NOISE}\n"
+    (path := tmp_path / "a.g2o").write_text(vertices + edges)
+    table = Table(logs_in(open_source(path, robots=1))).rest()
     assert worst_sigmas(table.engine(0).poses(0, 39, 1), places) < 6, MISSED

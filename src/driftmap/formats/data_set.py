@@ -93,7 +93,7 @@ class DataSet:
         self.edges = graph.edges = invented + graph.edges
         trajectories = [list(chain(*paths.values()))] if was_split else list(paths.values())
         steps = _steps(graph.edges, trajectories)
-        trust_branches(graph, steps, trajectories, self.tag_poses)
+        trust_branches(graph, steps, trajectories, self.tag_poses, group)
         doubt_misreadings(graph, steps, group)
         self._truth = self._truth_in(graph)
         self._streams: dict[int, list[Measurement]] = {robot: [] for robot in self.robots}
