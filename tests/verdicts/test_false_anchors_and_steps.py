@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 
+from driftmap.audit.auditor import Auditor
 from driftmap.geometry import GROUPS
 from driftmap.robot.queries import JointQuery
 from tests.engines.clustered.fleet.test_calibration import converged
@@ -119,7 +120,18 @@ def test_two_surveys_whose_labels_are_swapped_tie_with_a_prior(dim):
     mine = short_drive(dim, Camera())
     for tag, label in (1, 4), (4, 1):
         mine.survey(tag).update(landmark=label, false=True)
-    played(mine).require_covered()
+    (told := played(mine)).require_covered()
+    verdict = converged(told.table)
+    assert verdict.held, verdict.detail
+    assert "inflates" in converged(told.table, 10.0).detail
+
+
+def test_a_prior_that_no_swap_would_mend_excuses_no_width():
+    mine = short_drive(2, Camera())
+    mine.survey(1)
+    mine.survey(4)
+    mine.of_kind("pose_prior")[0]["value"][0] -= 3.0
+    assert "inflates" in converged(played(mine).table, 2.0).detail
 
 
 def test_so_do_two_true_ones_with_a_prior_between_them_that_faces_backwards():
@@ -163,10 +175,18 @@ def with_fixes(every, false, off_m):
     return played(mine)
 
 
-@open_bug("robot 0 inflates", "the audit has no test for a run of priors")
 def test_the_audit_allows_the_cover_of_a_slight_run_of_fixes():
-    verdict = converged(with_fixes(4, range(250, 400), 0.1).table)
+    """And no more. The batch's own error bars miss the truth there, so no answer could pass without it."""
+    told = with_fixes(4, range(250, 400), 0.1)
+    verdict = converged(told.table)
     assert verdict.held, verdict.detail
+    assert "inflates" in converged(told.table, 10.0).detail
+    batch = Auditor(told.table.logs.get).solution(told.snapshot).landmarks()
+    assert worst_sigmas(batch, told.mine.tags) > 6
+
+
+def test_but_sound_fixes_excuse_no_width():
+    assert "inflates" in converged(with_fixes(4, range(0), 0.0).table, 1.5).detail
 
 
 @pytest.mark.parametrize(
