@@ -61,6 +61,28 @@ def test_the_first_drive_keeps_its_prior_though_the_outcast_replaced_the_conditi
     require_no_violation(new_drives(7311))
 
 
+@pytest.mark.parametrize(
+    "seed", [7523, *(pytest.param(x, marks=pytest.mark.long) for x in (7521, 7528, 7533))]
+)
+def test_what_an_outcast_shared_of_its_backup_stays_in_the_map(seed):
+    require_no_violation(new_drives(seed))
+
+
+def test_so_do_the_closures_of_that_backup_for_good():
+    violation = Trial(new_drives(7516), "clustered").run().violation
+    assert not violation or violation.check == "shrinks", violation
+
+
+@pytest.mark.long
+def test_a_robot_that_ignores_its_log_keeps_the_part_that_stands():
+    require_no_violation(new_drives(7516))
+
+
+@pytest.mark.long
+def test_a_closure_stays_in_the_map_while_its_peers_id_is_in_doubt():
+    require_no_violation(new_drives(7506))
+
+
 def test_a_new_drive_that_won_by_a_wrong_clock_while_it_was_off_yields_once_it_measures():
     swap = Swap(strangers=True, poses=400)
     table = swap.table
