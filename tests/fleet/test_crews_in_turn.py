@@ -6,9 +6,8 @@ import pytest
 
 from driftmap.fleet.folders import inputs
 from tests.fleet.days import begin, drive, record, stored, work
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
-REASON = "an input that was not copied is compared only with the logs of its own robots"
 UNIX_S, DAY_S = 1e9, 86_400
 
 
@@ -24,7 +23,7 @@ def day(tmp_path, monkeypatch, trigger):
     return refilled
 
 
-@open_bug_with_control("it resumes", REASON)
+@with_control
 def test_the_other_crews_day_is_the_next_shift(tmp_path, day):
     out = tmp_path / "out"
     work(out, day(0), settle_s=None, finished=False)
@@ -32,7 +31,7 @@ def test_the_other_crews_day_is_the_next_shift(tmp_path, day):
     assert not begin(out, day(2), out, settle_s=None).resumes, "it resumes Tuesday, with no hand-over"
 
 
-@open_bug_with_control("it has Tuesday's clock", REASON)
+@with_control
 def test_the_other_crews_day_leaves_the_last_ones_clock(tmp_path, day):
     work(out := tmp_path / "out", day(0))
     source = work(out, day(1), out)

@@ -76,6 +76,7 @@ class _Contents(msgspec.Struct, kw_only=True):
     in_audit: bool = False  # It is finished, and its own audit has not ended.
     machines: dict[int, str] = {}  # The fleet's `Roster`.
     about: About | None = None  # Of an input that is named and not copied.
+    crew: list[int] = []  # The robots of such an input.
     added: dict[int, list[int]] = {}  # The vehicles that joined the running fleet, with their neighbours.
 
 
@@ -89,7 +90,7 @@ class Manifest:
             raise InputError(f"{folder.path} is not the folder of a run") from None
         self._folder, self._contents = folder, contents
         self.plan, self.index, self.machines = contents.plan, contents.index, contents.machines
-        self.about, self.in_audit = contents.about, contents.in_audit
+        self.about, self.crew, self.in_audit = contents.about, contents.crew, contents.in_audit
         self.finished, self.lead_s, self.release = contents.finished, contents.lead_s, contents.driftmap
 
     @staticmethod
@@ -105,7 +106,7 @@ class Manifest:
         version, repeat = importlib.metadata.version("driftmap"), _repeat_command(plan, saved_input, complete)
         contents = _Contents(driftmap=version, repeat=repeat, plan=plan, index=index, machines=machines)
         if saved_input and Path(saved_input).is_absolute():
-            contents.about = about(day)
+            contents.about, contents.crew = about(day), list(day.robots if day else ())
         write_json(folder.manifest, contents)
 
     def kept_plan(self) -> Plan:
@@ -288,7 +289,8 @@ def kept_source(folder: RunFolder) -> Source:
             day_of(source).renaming(),
         )
     is_named = plan.input is not None and not Path(plan.input).is_relative_to(folder.input)
-    if is_named and not isinstance(day, Shift) and not has_fed(source, folder):
+    has_crew = set(run.crew) <= set(day.robots)  # Another crew's logs would contradict no disk.
+    if is_named and not isinstance(day, Shift) and not (has_crew and has_fed(source, folder)):
         raise RefilledError(f"{plan.input} no longer holds what the robots in {folder.path} were fed")
     return source
 
