@@ -48,7 +48,8 @@ class Reporting:
         basis = pose, path.last_seq, variables, forces, cover.tobytes(), self._camera, stepped_s
         if self._made[0] != basis:
             step = path.store.chain(max(number - 1, path.store.run_of(number)[0]), number).steps.seqs
-            seq = int(step[0]) if len(step) else path.seq_of(pose)
+            seq = int(step[0]) if len(step) else path.store.blocks[path.store.block_of(number)].opened_by
+            seq = path.seq_of(pose) if seq is None else seq
             taken_s = path.taken_s(seq) + path.times.stepped_s(seq, path.last_seq + 1)  # By today's clock.
             bare = Whereabouts(pose, self._time_of(pose), int(taken_s * TICKS_PER_S))
             lag = lags_of(path.store, self._camera.lag, np.array([pose]))

@@ -42,6 +42,7 @@ class Block(msgspec.Struct, array_like=True, gc=False):
     size: int = 0  # How many measurements it has.
     seqs: list[int] = []  # Theirs, as the first and last of each range.
     priors: list[int] = []  # The seqs of the priors on its poses, which are not among those.
+    opened_by: int | None = None  # The seq that first named its anchor. Older notes lack it.
 
     @property
     def first(self) -> int:
@@ -266,11 +267,11 @@ class Store:
     def _place(self, m: Measurement, changed: set[int]) -> bool:
         if isinstance(m, Survey):
             return False
-        self._introduce(min(m.from_, m.to) if isinstance(m, Odometry) else m.pose, changed)
+        self._introduce(min(m.from_, m.to) if isinstance(m, Odometry) else m.pose, m.seq, changed)
         tail = self.blocks[-1]
         if isinstance(m, Odometry):
             if min(m.from_, m.to) != tail.last:
-                self._introduce(max(m.from_, m.to), changed)
+                self._introduce(max(m.from_, m.to), m.seq, changed)
                 return False
             if tail.steps == BLOCK_STEPS:
                 self._begin(Block(tail.last, tail.last, tail.end, opens=False))
@@ -285,11 +286,11 @@ class Store:
             self.blocks[at].priors.append(m.seq)
         return isinstance(m, Sighting | Tilt)
 
-    def _introduce(self, pose: int, changed: set[int]) -> None:
+    def _introduce(self, pose: int, seq: int, changed: set[int]) -> None:
         """Starts a new run if the pose is new."""
         if not self.blocks or pose > self.blocks[-1].last:
             self._runs.append(self.newest + 1)
-            self._begin(Block(pose, pose, self.newest + 1, opens=True))
+            self._begin(Block(pose, pose, self.newest + 1, opens=True, opened_by=seq))
             changed.add(len(self.blocks) - 1)
 
     def _begin(self, block: Block) -> None:

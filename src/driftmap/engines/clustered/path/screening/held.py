@@ -1,0 +1,71 @@
+"""Readings that a sensor gives again, digit for digit, while its vehicle drives on.
+
+A detector that hangs does so, and a receiver that has lost its signal. They agree with each other perfectly,
+so they would outvote the true steps. A coarse sensor also repeats itself, but not after so long a way.
+"""
+
+from collections.abc import Container
+from itertools import islice, takewhile
+
+import numpy as np
+
+from driftmap.engines.clustered.chain import spots
+from driftmap.engines.clustered.chain.chain import Chain, noise_roots
+from driftmap.engines.clustered.path.store import BLOCK_STEPS, ReadLog, Store
+from driftmap.gaussian import motion, regular
+from driftmap.gaussian.gate import gate
+from driftmap.model.arrays import Bools, Floats
+from driftmap.model.measurements import PosePrior
+
+_REACH = 2 * BLOCK_STEPS  # Poses.
+_MOST_FIXES = 64  # That are read back.
+
+
+def held_sightings(chain: Chain) -> Bools:
+    """All but the first of a tag's equal sightings in a row, if the steps carry them apart."""
+    seen, order = chain.sightings, np.argsort(chain.tracks, kind="stable")
+    is_same = (np.diff(chain.tracks[order]) == 0) & ~np.diff(seen.values[order], axis=0).any(axis=1)
+    is_same = np.append(False, is_same) & ~(seen.trusted | spots.is_undirected(chain))[order]
+    held = np.zeros(len(order), dtype=np.bool_)
+    if not is_same.any():
+        return held
+    run = np.cumsum(~is_same) - 1
+    firsts, rows = order[~is_same][run[is_same]], order[is_same]
+    poses = motion.reckon(chain.steps.values)
+    (was, noise), (now, _) = chain.sighted(poses, firsts), chain.sighted(poses, rows)
+    of_m, of_rad = (x[chain.seen_from[rows]] - x[chain.seen_from[firsts]] for x in _drifts(chain))
+    levers = np.square(now - poses[chain.seen_from[rows], : chain.group.dim]).sum(axis=1)
+    has_moved = np.square(now - was).sum(axis=1) > gate(chain.group.dim) * (noise + of_m + of_rad * levers)
+    held[rows] = np.isin(run[is_same], run[is_same][has_moved])
+    return held
+
+
+def is_held_fix(store: Store, read_log: ReadLog, fix: PosePrior, known: Container[int]) -> bool:
+    """Whether it equals the priors just before it, and they are `known` to be held or it has driven off.
+
+    A vehicle that comes back to its dock may post the dock's pose again, so the way must also be direct.
+    """
+    if (last := store.number_of(fix.pose)) is None:
+        return False
+    start = max(last - _REACH, store.run_of(last)[0])
+    blocks = store.blocks[store.block_of(start) : store.block_of(last) + 1]
+    seqs = sorted((seq for block in blocks for seq in block.priors if seq < fix.seq), reverse=True)
+    earlier = (m for seq in seqs[:_MOST_FIXES] for m in read_log(seq, seq) if isinstance(m, PosePrior))
+    equal = takewhile(lambda m: m.value == fix.value, earlier)
+    two = [*islice(equal, 2)]
+    if len(two) == 2 and two[0].seq in known and two[0].pose != two[1].pose:  # Or else that is just a copy.
+        return True
+    first = max(store.number_from(min(m.pose for m in (fix, *two, *equal))), start)
+    if first == last:
+        return False
+    chain, dim = store.chain(first, last), store.group.dim
+    off_m = np.linalg.norm(motion.reckon(chain.steps.values)[-1, :dim])
+    way_m = np.linalg.norm(chain.steps.values[:, :dim], axis=1).sum()
+    noise = np.square(regular.inverse(noise_roots([fix], store.group.dof))[0, :dim]).sum()
+    return bool(off_m > way_m / 2 and off_m**2 > gate(dim) * (noise + _drifts(chain)[0][-1]))
+
+
+def _drifts(chain: Chain) -> Floats:
+    """By pose: the variances of the steps so far, in position and then in heading."""
+    variances = np.einsum("nii->ni", chain.steps.roots) ** -2.0
+    return np.pad(np.add.reduceat(variances, [0, chain.group.dim], axis=1).cumsum(axis=0), ((1, 0), (0, 0))).T
