@@ -1,4 +1,4 @@
-# A peer's pose from a keyframe is as old as the shift
+# A peer's pose from a keyframe was as old as the shift
 
 **Found by** a tester, a model, in a recorded run on real processes.
 
@@ -8,6 +8,6 @@ where 3 s was true. The error is the whole shift so far. With steps from pose to
 **Cause.** `Reporting.whereabouts` dates a pose by the step that leads to it within its run, and such a pose has none. It then takes `Path.seq_of`, which gives one of the
 pose's sightings, or else seq 0. By reading, a sighting that is posted late makes the pose too young.
 
-**Fix.** None yet. The pose could be dated by the measurement that introduced it, as its `t` is.
+**Fix.** A pose that opens a run is dated by the measurement that first named it, whose seq its block now keeps. Blocks in older notes lack that, and are dated as before.
 
 **Test.** `test_a_pose_from_a_keyframe_has_its_true_age`.

@@ -1,4 +1,4 @@
-# A detector that hangs is believed, and the wheels are blamed
+# A detector that hangs was believed, and the wheels were blamed
 
 **Found by** a tester, a model, with the unchanged programs.
 
@@ -8,4 +8,9 @@ and poses were 30 to 120 sigma off, with no conflict. Five drives then went on i
 **Cause.** Judged by the outcome, the steps are taken for spinning wheels, and stale sightings are no rival to that. The log does tell them apart: the readings repeat digit for digit,
 and afterwards the tags jump by just what the wheels counted. The reader of bags leaves such repeats out, but posts and recordings keep them.
 
-**Test.** `tests/verdicts/test_one_vehicle_hooked_up_wrongly.py`.
+**Fix.** A tag's equal sightings in a row are copies of the first, and are rejected, if the steps between them would have moved the tag by more than the noise of both. Sixteen seeded hangs of 1 to 6 s, at 2 to 20 Hz, cost no true measurement.
+Rejecting every equal sighting was not tried: a coarse camera repeats itself honestly, and so does one that stands.
+
+**What is left.** Ranges alone don't say how far a tag should have moved, and steps from keyframes make no chain, so those repeats go to the judge. A detector that hangs while its vehicle stands counts its reading many times.
+
+**Tests.** `tests/verdicts/test_held_readings.py` and `tests/verdicts/test_one_vehicle_hooked_up_wrongly.py`.

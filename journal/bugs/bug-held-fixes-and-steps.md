@@ -1,4 +1,4 @@
-# A held position fix or a repeated step is believed
+# A held position fix was believed, and a repeated step still is
 
 **Found by** a tester, a model, with the unchanged programs.
 
@@ -10,4 +10,9 @@ In two, no step was rejected, and sound tags were disputed instead.
 
 **Cause.** Not traced. Nothing notices that the values repeat digit for digit, which noise never does, so each counts as a new measurement. [A detector that hangs](bug-frozen-detector.md) is of the same kind.
 
-**Tests.** `tests/verdicts/test_sensors_that_repeat_themselves.py`.
+**Fix, for fixes.** The owner rejects a prior that equals those just before it, once its steps have taken it further from the first than noise explains. The later equal ones stay out, even if it parks.
+The way must be at least half direct, since a vehicle may post its dock's pose at every visit.
+
+**Steps are still open.** Encoders repeat their counts honestly at a steady speed, so equal steps prove nothing. No fix was tried.
+
+**Tests.** `tests/verdicts/test_held_readings.py` and `tests/verdicts/test_sensors_that_repeat_themselves.py`.

@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import Mine, Wheels, cruise
-from tests.verdicts.told import DISPUTED, MISSED, played
+from tests.verdicts.told import DISPUTED, played
 
 
 @pytest.mark.long
@@ -20,7 +20,7 @@ def test_clockwise_bearings_dispute_no_tag_that_peers_see(trigger):
     played(mine).require_undisputed()
 
 
-@open_bug_with_control(MISSED, "journal/bugs/bug-frozen-detector.md")
+@with_control
 def test_a_detector_that_hangs_does_not_stop_the_path(trigger):
     mine = Mine(0, 50).hang_tags(10)
     mine.drive(0, [cruise(50, 1)], Wheels(0.004, 0.001), hz=5)

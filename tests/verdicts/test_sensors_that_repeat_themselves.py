@@ -1,13 +1,13 @@
 """A receiver or a driver that has nothing new, and gives its last reading again."""
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise
 from tests.verdicts.told import MISSED, played
 
 WHY = "journal/bugs/bug-held-fixes-and-steps.md"
 
 
-@open_bug_with_control(MISSED, WHY)
+@with_control
 def test_a_fix_that_is_held_in_a_tunnel_does_not_hold_the_vehicle(trigger):
     mine = Mine(0, 100).hang_tags(5, last_m=20)
     mine.drive(0, [cruise(45, 2)], Wheels(0.004, 0.001), hz=5)

@@ -7,14 +7,14 @@ from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_planners_covers import PRIOR
 from tests.engines.clustered.fleet.test_whereabouts import others
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 
 
 def require_age(table, stored_s):
     assert others(table, 0)[1]["age_s"] == pytest.approx(table.now_s - stored_s, abs=1), "wrong age"
 
 
-@open_bug_with_control("wrong age", "a pose that no step of its run leads to is dated by seq 0")
+@with_control
 def test_a_pose_from_a_keyframe_has_its_true_age(trigger):
     log = [PRIOR]
     for pose in range(1, 201):

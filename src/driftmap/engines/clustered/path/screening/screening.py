@@ -19,6 +19,7 @@ from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.sensitivity import Sensitivity
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path.issued import NONE
+from driftmap.engines.clustered.path.screening.held import held_sightings
 from driftmap.engines.clustered.path.screening.outages import between_outages, outage, released
 from driftmap.engines.clustered.path.screening.stands import runs_in, standing
 from driftmap.gaussian import regular
@@ -57,14 +58,14 @@ class Findings:
 
 
 def repeats(chain: Chain) -> Bools:
-    """The sightings that are copies of an earlier one."""
+    """The sightings that are copies of an earlier one, or that a detector has held."""
     seen, copies = chain.sightings, np.zeros(len(chain.sightings), dtype=np.bool_)
     ranges = np.sort(seen.values[:, 0])
     if (ranges[1:] == ranges[:-1]).any():
         columns = seen.poses, seen.landmarks, seen.polar, *seen.values.T, *seen.roots.reshape(len(seen), -1).T
         order = np.lexsort(columns)
         copies[order[1:]] = np.all([column[order[1:]] == column[order[:-1]] for column in columns], axis=0)
-    return copies
+    return copies | held_sightings(chain)
 
 
 def glimpses(chain: Chain) -> Bools:
