@@ -7,7 +7,7 @@ from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_planners_covers import PRIOR
 from tests.engines.clustered.fleet.test_whereabouts import others
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import with_control
 
 
 def require_age(table, stored_s):
@@ -24,7 +24,7 @@ def test_a_pose_from_a_keyframe_has_its_true_age(trigger):
     require_age(Table({0: [], 1: renumbered(log)}).rest(), 20)
 
 
-@open_bug_with_control("wrong age", "only the life that saw the clock step knows of it")
+@with_control
 def test_a_restart_keeps_ages_true_after_a_slow_clock_is_put_right(trigger):
     table = Table({0: [], 1: renumbered([PRIOR, *drive(2, 100)])})
     table.jump_clock(1, -600.0)
@@ -32,5 +32,19 @@ def test_a_restart_keeps_ages_true_after_a_slow_clock_is_put_right(trigger):
     table.run_for(10)
     if trigger:
         table.reboot(1)
+    table.run_for(10)
+    require_age(table, 5)
+
+
+@pytest.mark.parametrize("while_down", [True, False])
+def test_a_clock_that_was_wrongly_put_forward_before_a_restart_leaves_no_trace(while_down):
+    table = Table({0: [], 1: renumbered([PRIOR, *drive(2, 100)])})
+    table.rest().jump_clock(1, 600.0)
+    table.run_for(10)
+    table.kill(1)
+    table.jump_clock(1, -600.0 * while_down)
+    table.restart(1)
+    table.run_for(10)
+    table.jump_clock(1, -600.0 * (not while_down))
     table.run_for(10)
     require_age(table, 5)

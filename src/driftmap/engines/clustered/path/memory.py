@@ -16,7 +16,7 @@ from driftmap.engines.clustered.wire.rounding import gaps
 from driftmap.model.arrays import Ints
 
 _PREFIX, _HEAD, _BLOCK, _TIMES = b"path/", b"path/head", b"path/block/%d", b"path/times/%d"
-_DIGESTS = b"path/digests/%d"
+_DIGESTS, _STEPS = b"path/digests/%d", b"path/clock steps"
 _MOST_UNNOTED = 5000  # Measurements, for a robot that begins no new block.
 
 
@@ -47,26 +47,28 @@ class Memory:
     repeats: list[int] = field(default_factory=list)  # The seqs off the path that are copies.
     _noted: _Head = field(default_factory=lambda: _Head(-1, 0, 0, 1, b"", []))
     is_screened: bool = True  # Whether the raw pieces are known to have only screened readings.
+    _steps: dict[int, float] = field(default_factory=dict)  # Of the clock, as noted.
 
     @classmethod
     def recalled(cls, notes: MutableMapping[bytes, bytes]) -> tuple["Memory", Recalled]:
         """Takes its own out of the notes. Unless they are all of one moment, it recalls nothing."""
         own = {key: notes.pop(key) for key in list(notes) if key.startswith(_PREFIX)}
+        steps = msgspec.msgpack.decode(own[_STEPS], type=dict[int, float]) if _STEPS in own else {}
         try:
             head = msgspec.msgpack.decode(own[_HEAD], type=_Head)
             decode = msgspec.msgpack.Decoder(Block).decode
             blocks = [decode(own[_BLOCK % at]) for at in range(head.blocks)]
-            times = Times([own[_TIMES % at] for at in range(head.pages)])
+            times = Times([own[_TIMES % at] for at in range(head.pages)], steps.items())
             off_path, repeats = map(np.cumsum, bits.unpack(head.off_path))
             if sum(block.size for block in blocks) == head.sizes and times.last_seq == head.last_seq:
                 pages = [own[_DIGESTS % at] for at in range(head.digest_pages)]
                 digests = Digests(pages) if pages else None
                 placed = bits.unpack(head.placed)[0].cumsum().reshape(-1, 2) if head.placed else NO_RANGES
                 recalled = Recalled(head.last_seq, blocks, times, off_path.reshape(-1, 2), digests, placed)
-                return cls(set(), repeats.tolist(), head, head.is_screened), recalled
+                return cls(set(), repeats.tolist(), head, head.is_screened, steps), recalled
         except (KeyError, msgspec.DecodeError):
             pass
-        return cls(), Recalled(-1, [], Times(), NO_RANGES, Digests())
+        return cls(_steps=steps), Recalled(-1, [], Times((), steps.items()), NO_RANGES, Digests())
 
     def notes(
         self,
@@ -79,9 +81,11 @@ class Memory:
     ) -> dict[bytes, bytes | None]:
         """What has changed since the last, once a block has been begun."""
         noted, encode = self._noted, msgspec.msgpack.encode
+        before, self._steps = self._steps, times.steps
+        notes: dict[bytes, bytes | None] = {} if before == self._steps else {_STEPS: encode(self._steps)}
         if len(blocks) == noted.blocks and last_seq - noted.last_seq < _MOST_UNNOTED:
-            return {}
-        notes: dict[bytes, bytes | None] = {_BLOCK % at: encode(blocks[at]) for at in sorted(self.changed)}
+            return notes
+        notes |= {_BLOCK % at: encode(blocks[at]) for at in sorted(self.changed)}
         pages = times.pages(noted.pages - 1)
         notes |= {_TIMES % at: page for at, page in enumerate(pages, noted.pages - 1)}
         singles, sizes = bits.pack(gaps(off_path), gaps(self.repeats)), sum(block.size for block in blocks)
