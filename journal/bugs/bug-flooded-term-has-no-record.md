@@ -9,4 +9,8 @@ Both robots' answers have the same evidence, and are right. It happened in 4 of 
 **Cause,** by reading the disks. Robot 1 has a pending term of one step, which joins two lives' pieces. It counts that term in its `Done`, but neither archive has its record.
 So robot 0 waits for 2,595 measurements and holds 2,594. The restart floods the term. Probably `Pending.is_flooded` in `sums/delivery.py` stays true after another life's withdrawal has replaced the record.
 
-**Test.** None yet, since it depends on timing.
+An owner noticed such a withdrawal only if its span began at that term, and withdrawals merge with those beside them.
+
+**Fix.** A term ceases to count as flooded whenever its record is removed.
+
+**Test.** `tests/engines/clustered/fleet/test_withdrawn_terms.py`, which hands the engine such a withdrawal.
