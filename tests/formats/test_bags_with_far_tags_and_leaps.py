@@ -9,10 +9,10 @@ from driftmap.model.measurements import Odometry, Sighting
 from tests.engines.clustered.fleet.table import Table, logs_in
 from tests.formats.bag_writer import SPACE, Drive, Message, pose, write_bag
 from tests.formats.test_bag_forms import is_tag
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("true steps are rejected", "journal/bugs/bug-one-scatter-for-every-range.md")
+@with_control
 def test_a_far_tags_scatter_costs_no_true_step(trigger, tmp_path):
     drive, rng, idle_s = Drive(0, seconds=35.0), np.random.default_rng(0), 20
     drive.at = lambda t: pose(max(t - idle_s, 0) ** 2 / 2 if t < idle_s + 2 else 2 * (t - idle_s - 1))
@@ -30,7 +30,7 @@ def test_a_far_tags_scatter_costs_no_true_step(trigger, tmp_path):
     assert not lost[Odometry], f"true steps are rejected: {lost}"
 
 
-@open_bug_with_control("a sighting is made up", "journal/bugs/bug-odometry-set-to-a-pose.md")
+@with_control
 def test_no_picture_is_carried_across_a_leap_of_the_odometry(trigger, tmp_path):
     drive, set_s = Drive(0), 4.125  # Between a picture and the next odometry.
     leap = SPACE.compose(pose(80, 50, yaw=1) if trigger else pose(), SPACE.inverse(drive.at(set_s)))
