@@ -7,4 +7,6 @@ If a new log is longer than the old one, the command is refused, as the manual s
 
 **Cause.** `_has_gone_on` in `fleet/folders/claim.py` compares only the lengths of the logs.
 
+**Fix.** A log that is no longer is compared by its last measurement.
+
 **Test.** `test_a_new_fleet_in_the_first_folder_is_noticed`.

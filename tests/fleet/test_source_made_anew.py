@@ -5,10 +5,10 @@ import shutil
 
 from driftmap.model.errors import InputError
 from tests.fleet.days import begin, drive, record, work
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
-@open_bug_with_control("it resumes", "only the length of the other folder's logs is compared")
+@with_control
 def test_a_new_fleet_in_the_first_folder_is_noticed(tmp_path, trigger):
     """In the control, the new fleet's log is the longer."""
     first, second, waiting = tmp_path / "first", tmp_path / "second", {"robots": 1, "settle_s": None}

@@ -6,6 +6,7 @@ Whatever can be refused is refused before the folder's run is touched, and a `ch
 import contextlib
 import tempfile
 from collections.abc import Callable, Collection, Mapping, Sequence
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,7 +25,7 @@ from driftmap.fleet.folders.inputs import (
 )
 from driftmap.fleet.folders.ledger import Entries, least_entries_in
 from driftmap.fleet.folders.manifest import Manifest, RefilledError, RemadeError, kept_source, shifts_before
-from driftmap.fleet.folders.shifts import FurtherShift, earlier_seqs, today
+from driftmap.fleet.folders.shifts import FurtherShift, Past, earlier_seqs, today
 from driftmap.fleet.folders.succession import Succession
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.roll import SEATS
@@ -309,14 +310,20 @@ def _is_over(folder: RunFolder, shift: FurtherShift, other: RunFolder) -> bool:
 
 
 def _has_gone_on(before: RunFolder, shift: FurtherShift) -> bool:
-    """Whether a log there has grown since that shift began from it. One that was set aside is ignored."""
+    """Whether a log there ends on news since that shift began from it. One that was set aside is ignored."""
     pasts = shift.earlier.robots
     aside = {robot for robot, past in pasts.items() if past.unheld == past.measurements} - {*shift.robots}
     robots = {int(disk.name) for disk in before.disks() if disk.name.isdecimal()}
-    return any(
-        marked_in(before.disk(robot)) >= (pasts[robot].used if robot in pasts else 0)
-        for robot in robots - aside
-    )
+
+    def has_news(robot: int) -> bool:
+        past, last = pasts.get(robot, Past()), marked_in(disk := before.disk(robot))
+        with contextlib.suppress(InputError, OSError):
+            if 0 <= last < past.measurements:
+                ends = read_log(disk, last), shift.measurements(robot, last)
+                return any(there != here for there, here in islice(zip(*ends, strict=False), 1))
+        return last >= past.used
+
+    return any(map(has_news, robots - aside))
 
 
 def _still_running(folder: RunFolder) -> str:
