@@ -6,6 +6,8 @@ that the tags and the closures give it. The poses around it follow, and so must 
 Only a solve of the map shows that, so a robot looks once it has solved at rest. The pins tell where the
 belief has each end's pose. An end's *drag* is what the closures' forces there leave unexplained. The end
 keeps it, and restates its cavity. The pins may then move, so rounds go on until no peer would feel one.
+
+Each round at rest makes every robot solve again. So a robot also looks now and then while it drives.
 """
 
 from bisect import bisect_right
@@ -39,11 +41,23 @@ class Drags:
         self._robot, self._path, self._ends = robot, path, ends
         self._pins: Set[int] = frozenset()
         self._rounds = 0  # That have changed a drag, one after another, with those pins.
+        self._known: Set[int] = frozenset()  # The pins at the last preview.
 
     def review(self, pins: Set[int], locate: Locate, believed: Believed) -> bool:
         """Of the pins on summed path. Returns whether a drag changed."""
         self._rounds, self._pins = self._rounds * (pins == self._pins), pins
         left = [*self._dragging(pins, believed)] if self._ends.pages and self._rounds < MOST_ROUNDS else []
+        has_changed = self._look(left, pins, locate, believed)
+        self._rounds = self._rounds + 1 if has_changed else self._rounds * (not left)
+        return has_changed
+
+    def preview(self, pins: Set[int], locate: Locate, believed: Believed) -> bool:
+        """The same while measurements come. A new pin waits for the next, as its closures may be late."""
+        due, self._known = self._known & pins, pins
+        return self._look([*self._dragging(due, believed)], pins, locate, believed)
+
+    def _look(self, left: list[int], pins: Set[int], locate: Locate, believed: Believed) -> bool:
+        """At some of the pins, in order."""
         groups = [[pin for pin, _ in some] for some in clusters(((x, 0) for x in left), self._path.number_of)]
         has_changed, first = False, 0
         while groups:
@@ -56,7 +70,6 @@ class Drags:
             inside = np.array(sorted(pin for pin in pins if free.poses[0] <= pin <= free.poses[-1]))
             has_changed |= self._renew(free, (first, last), inside, locate, believed)
             first = last + 1
-        self._rounds = self._rounds + 1 if has_changed else self._rounds * (not left)
         return has_changed
 
     def _dragging(self, pins: Set[int], believed: Believed) -> Iterator[int]:
