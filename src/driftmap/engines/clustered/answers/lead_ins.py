@@ -13,6 +13,8 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import Path
+from driftmap.engines.clustered.path.cuts import LONGEST_POSES
+from driftmap.engines.clustered.path.screening.stands import halted
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.factor import MINE
 from driftmap.model.arrays import Floats, Ints
@@ -53,6 +55,27 @@ def in_stretches(robot: int, belief: Belief, dim: int) -> Iterator[Doubt]:
         if (x := claim.factor) and x.anchor[0] == robot and belief.frame_of(x.poses[0]):
             gaps = (float(np.linalg.norm(gap)) for gap in np.split(error, [dim]))
             yield Doubt(x.anchor[1] + 1, x.poses[0][1] + 1, belief.poses(x.poses)[0, :dim], *gaps)
+
+
+def before_leaps(path: Path, belief: Belief) -> Iterator[Doubt]:
+    """And for those of a blind halt that ends in a contested step, by which odometry may have caught up."""
+    store, dim = path.store, path.group.dim
+    steps = {x for each in belief.conflicts for x in each.kept if x.odometry and x.name[0] == path.robot}
+    for x in (claim.factor for claim in sorted(steps, key=lambda claim: claim.name)):
+        if not x or not store.blocks or (number := store.number_of(x.anchor[1])) is None:
+            continue
+        if (start := max(number - LONGEST_POSES, store.run_of(number)[0])) < number and belief.frame_of(
+            x.anchor
+        ):
+            chain = store.chain(start, number)
+            first = max(np.flatnonzero(~halted(chain)).max(initial=-1) + 1, chain.seen_from.max(initial=0))
+            if first < len(chain.steps):
+                gaps = (
+                    float(np.linalg.norm(gap)) for gap in np.split(path.group.log(x.pose_values[0]), [dim])
+                )
+                yield Doubt(
+                    int(chain.poses[first + 1]), x.anchor[1] + 1, belief.poses([x.anchor])[0, :dim], *gaps
+                )
 
 
 def beside_steps(path: Path, belief: Belief) -> Iterator[LeadIn]:

@@ -68,7 +68,7 @@ class Slipping:
         cover: _Cover | None = store.slips.get(at)
         if cover and cover.state == self._state(cover.blocks):
             return cover
-        first, last = self._reach(at, -1), self._reach(at, 1)
+        first, last = self._reach(self._slip_before(at), -1), self._reach(at, 1)
         start, block = store.blocks[first].start, store.blocks[at]
         chain, blocks = store.chain(start, store.blocks[last].end), slice(first, last + 1)
         cover = _Cover(blocks, self._state(blocks), NONE, np.empty((0, 2)))
@@ -78,6 +78,18 @@ class Slipping:
             cover = cover._replace(ids=chain.poses[slip.places], variances=variances)
         store.slips[at] = cover
         return cover
+
+    def _slip_before(self, at: int) -> int:
+        """The block with the last rejected step before this one's, which may undo it. Or else this block."""
+        store, blocks = self._store, self._store.blocks
+
+        def has_slip(at: int) -> bool:
+            rejected = _of(blocks[at : at + 1], self._rejected)
+            steps = store.chain(blocks[at].start, blocks[at].end).steps.seqs if len(rejected) else NONE
+            return bool(among(rejected, steps).any())
+
+        earliest = max(at - _MOST_BLOCKS + 1, store.block_of(store.run_of(blocks[at].end)[0]))
+        return next(filter(has_slip, range(at - 1, earliest - 1, -1)), at) if has_slip(at) else at
 
     def _reach(self, at: int, way: int) -> int:
         """The block, that way along the run, by which the tags seen from this one are out of view."""

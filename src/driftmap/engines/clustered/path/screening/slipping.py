@@ -9,6 +9,7 @@ each of those may be as wrong as any step there is long. See journal/suspect-ste
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +28,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 _HIDDEN_SIGMAS = 20.0  # Of a range: the way along which steps can be half wrong, and pass the wide gate.
 _FREE_M, _FREE_RAD = 0.9, 0.3  # The sigmas of all the rejected steps together.
+_UNDONE = 0.75  # Of the larger of two slips: the most that they leave, if one only undoes the other.
 
 
 class Slip(NamedTuple):
@@ -86,11 +88,30 @@ class Judged:
             rival = heard
         is_own = np.zeros_like(suspect)
         is_own[first:last] = self.blamed[first:last]
-        places = np.flatnonzero(self._around(is_own | strained)) + 1
+        behind = self._fallen_behind(judged)
+        places = np.flatnonzero(self._around(is_own | strained) | behind.any(axis=1)) + 1
         gaps = group.difference(judged.fit.poses[places], rival.fit.poses[places])
         variances = np.maximum(_variances(rival) - _variances(judged), 0.0)[places]
         sums = (np.add.reduceat(x, [0, group.dim], axis=1) for x in (gaps**2, variances))
-        return Slip(places, np.sqrt(next(sums)), next(sums))
+        return Slip(places, np.maximum(np.sqrt(next(sums)), behind[places - 1]), next(sums))
+
+    def _fallen_behind(self, judged: Settled) -> Floats:
+        """By step, in position and in heading: how far its end may be held back by a camera that was late.
+
+        While a camera falls behind, wheels seem to spin. When it catches up, they seem to stick by as much.
+        """
+        group, poses, stated = self.chain.group, judged.fit.poses, self.chain.steps.values
+        errors, behind = (
+            group.difference(stated, group.between(poses[:-1], poses[1:])),
+            np.zeros((len(stated), 2)),
+        )
+        runs = runs_in(self.is_rejected)
+        totals = [errors[first:stop].sum(axis=0) for first, stop in runs]
+        for ((first, _), one), ((_, stop), other) in pairwise(zip(runs, totals, strict=True)):
+            sizes = np.sqrt(np.add.reduceat(np.square([one, other]), [0, group.dim], axis=1)).max(axis=0)
+            if np.linalg.norm((one + other)[: group.dim]) < _UNDONE * sizes[0]:
+                behind[first : stop - 1] = np.maximum(behind[first : stop - 1], sizes)
+        return behind
 
     @cached_property
     def _is_odd(self) -> Bools:
