@@ -1,4 +1,4 @@
-# A sensor that falls behind and catches up is not covered
+# A sensor that fell behind and caught up was not covered
 
 **Found by** a tester, a model, with the unchanged programs.
 
@@ -8,6 +8,12 @@ The poses between were 13 to 14 sigma off, and `/v1/nearby` 50 to 120 sigma. Two
 In a tunnel with no tags, the odometry holds its reading for 4 s, and then catches up in one step. In three of three drives the leap was listed as a conflict, but the poses before it were 54 to 73 sigma off.
 Later poses were right in both cases, and without the faults nothing was over 3 sigma off.
 
-**Cause.** Not traced. By the outcome, the first is taken for two slips that happen to cancel, with no rival in which the camera was late. In the second, the leap's cover begins at the leap, and leaves out the stand that it makes up for.
+**Cause.** The first is taken for two slips that happen to cancel, with no rival in which the camera was late. In the second, the leap's cover begins at the leap, and leaves out the stand that it makes up for.
+
+**Fix.** Where one run of rejected steps undoes the one before, the owner's poses between them are covered by the larger of the two. Of 14 seeded drives, 11 had missed the truth by 8 to 79 sigma, and none does now.
+Two still did while the cover looked only as far as tags stay in view, so it now goes back to the last slip, by up to 2,400 poses.
+The poses of a blind halt that ends in a contested step are covered by that step's length.
+
+**What is left.** The true steps at both ends stay rejected. Until the camera has caught up, its log is that of wheels that spun, and nothing is covered. Two real slips that cancel widen the poses between them.
 
 **Tests.** `tests/verdicts/test_sensors_that_catch_up.py`.
