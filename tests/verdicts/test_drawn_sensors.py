@@ -14,7 +14,7 @@ from tests.open_bugs import open_bug
 from tests.verdicts.drawn.rigs import pick
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.mines import Camera, Mine, Wheels, go, there_and_back
-from tests.verdicts.told import EXCLUDED, MISSED, REJECTED, played
+from tests.verdicts.told import EXCLUDED, MISSED, played
 
 
 def pool_of(mine):
@@ -76,14 +76,17 @@ def test_sums_cover_a_bias_that_is_likely_but_not_sure():
     played(mine).require_covered()
 
 
-@pytest.mark.long
-@open_bug(REJECTED, "the bias is found, but a peer's prior still loses")
-def test_a_bias_of_ten_sigmas_a_step_never_costs_a_prior():
-    mine = Mine(1, 60).hang_tags()
+@pytest.mark.parametrize("is_false", [False, pytest.param(True, marks=pytest.mark.long)])
+@pytest.mark.parametrize("seed", [1, *(pytest.param(x, marks=pytest.mark.long) for x in range(2, 8))])
+def test_a_bias_of_ten_sigmas_a_step_never_costs_a_prior(seed, is_false):
+    """Nor does it let a false one move the map unseen."""
+    mine = Mine(seed, 60).hang_tags()
     for robot, bias_deg_s in enumerate([0.3, 0]):
         sensors = Wheels(sigma_rad=0.0001, bias_deg_s=bias_deg_s), Camera(every=5)
         mine.drive(robot, there_and_back(60, 1.5), *sensors, hz=5, start_m=60 * robot, left_m=0.4 * robot)
-    played(mine).require_kept("pose_prior")
+    mine.measurements[1][0]["value"][1] += 2.0 * is_false
+    (told := played(mine)).require_covered()
+    told.require_kept("pose_prior", but=int(is_false))
 
 
 @open_bug("robot 0 inflates", "its noise happens to look like a bias")
