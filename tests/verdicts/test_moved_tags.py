@@ -106,10 +106,7 @@ def test_a_knock_is_covered_at_any_rate_and_with_any_camera(seed):
     told.require_covered(6, tags=mine.tags_at(np.inf))
 
 
-BRAKING = open_bug("it lists a conflict", "journal/bugs/bug-braking-is-a-conflict.md")
-
-
-@pytest.mark.parametrize("seed", [pytest.param(12, marks=BRAKING), 20])
+@pytest.mark.parametrize("seed", [12, 20])
 def test_with_no_knock_nothing_is_in_doubt(seed):
     told = played(replace(Knock.drawn(seed), move_sigmas=0).mine())
     told.require_undisputed()
