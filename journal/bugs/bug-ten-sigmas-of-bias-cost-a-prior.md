@@ -1,4 +1,4 @@
-# A gyro's bias of ten sigmas a step costs a peer's prior. Open
+# A gyro's bias of ten sigmas a step cost a peer's prior
 
 **Found by** a model, in a sweep of biased gyros.
 
@@ -9,4 +9,7 @@ The sound robot's was -2.2, which counts in full once errors are common. No hind
 
 **Tried on the claims.** Scaling the sums' biases left 210 to 221. Dropping the bias of the sound robot's worst conditional left 121. Stating conditionals again as the calibration improves has not been tried.
 
-**Test.** `test_a_bias_of_ten_sigmas` is an expected failure.
+**Fix.** When the stated biases are taken out for the verdicts, each conditional gets noise along its own bias: a tenth of it if its owner was sure, and a half if not. Means and error bars still use it as stated.
+Shares of 0.1 and 0.5, of 0.25 and 1, and of 0.5 and 1 all kept the prior, and the median tag's sigma fell from 2.8 m to 0.24. The least were chosen, since a false prior can hide in that noise.
+
+**Test.** `test_a_bias_of_ten_sigmas`, on seven seeds, and on each with a prior that is 2 m off.

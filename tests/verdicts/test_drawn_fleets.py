@@ -4,10 +4,8 @@ from itertools import count
 
 import pytest
 
-from tests.open_bugs import open_bug
 from tests.verdicts.drawn.mistakes import KINDS
 from tests.verdicts.drawn.trial import Trial
-from tests.verdicts.told import MISSED
 
 FIRSTS = [pytest.param(first, id=kind) for first, kind in enumerate(KINDS)]
 
@@ -25,13 +23,10 @@ def test_a_drawn_fleet_covers_the_truth(first):
     assert not failures, f"{failures[0]}, in {trial}"
 
 
-OPEN = {
-    100630: "a sharp camera's tag size is 6% wrong",
-}
-
-
 @pytest.mark.long
-@pytest.mark.parametrize("seed", [pytest.param(x, marks=open_bug(MISSED, why)) for x, why in OPEN.items()])
+@pytest.mark.parametrize(
+    "seed", [100605, 100630], ids=["a spin that is seen late", "a sharp camera's tag size"]
+)
 def test_a_drawn_fleet_that_has_missed_the_truth(seed):
     failures = Trial(seed).run().failures
     assert not failures, failures[0]
