@@ -24,9 +24,7 @@ def test_a_drawn_fleet_covers_the_truth(first):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    "seed", [100605, 100630], ids=["a spin that is seen late", "a sharp camera's tag size"]
-)
+@pytest.mark.parametrize("seed", [100605, 100630], ids=["late sightings", "a sharp camera"])
 def test_a_drawn_fleet_that_has_missed_the_truth(seed):
     failures = Trial(seed).run().failures
     assert not failures, failures[0]
