@@ -67,6 +67,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Answering on a disk that is empty, damaged or slow](troubled-disks.md)
 - [A closure belongs to a drive by the evidence](closures-by-evidence.md)
 - [Who keeps an id](who-keeps-an-id.md)
+- [Two bits of every measurement, for two neighbours](trails.md)
 - [Two tellings of one path meet](joining-two-tellings.md)
 - [A holder cuts one life's raw piece where another life has](recutting.md)
 

@@ -29,7 +29,7 @@ The copy would hide a fault of the choice itself. So the tests that end a contac
 **Cost.** Each solve makes shallow copies of the tables of sums and records, which took 0.1 to 0.5% of the solves' time in two schedules. I did not measure 400 robots. While the copy is in use a query solves twice, and peers' evidence is up to 30 s older, as its ages say.
 
 **What is left.** The copy [outlasts a restart](bugs/bug-restart-loses-the-standby.md). But if a contact ends between a sum and its receipts, the evidence goes after 10,000 more measurements, or in the company of robots that have no receipt either.
-A copy with an outcast's evidence is never used, so a drive that is cast out still makes a dip.
+It also covers [the sums that fall with an outcast](bugs/bug-peers-fall-with-an-outcast.md).
 
 ## What a guard refuses
 

@@ -30,7 +30,7 @@ None of these has been traced, and most were seen once or only read.
 - Seed 400 of `new-drives` looks like a false alarm: just after a start, the status says that the robot listens, and not that it ignores its log.
 - Evidence may leave a belief if its holder is killed [just as a sum is absorbed](bugs/bug-kill-before-a-former-is-noted.md), or if the owner restarted between two conditionals. Sixty runs of the detector with four restarts of owners each did not show the second.
 - The quick pose does not cover an abrupt spin with no tag in view.
-- A clone that drives on takes a parked original's id. `left_out` still lists `seq`s that count under a new id.
+- Seed 4007 of `used-ids` leaves a closure with the wrong one of two vehicles. Seed 7401 of `new-drives` says "settled" beside a lost drive's prior, whose path was never shared.
 - A larger fleet with a wrong tag size may use up the searches' allowance, and stall. One robot in six took 45% of it.
 - In three recorded runs with true data, a status listed a conflict with no rival for some seconds. Each time it named a robot that stopped or reversed in that run.
 - After a restart in a fleet with closures and a lost disk, a robot was four times still `catching_up` when the tester stopped waiting, 10 to 20 s later. The cores were busy.
@@ -39,7 +39,6 @@ None of these has been traced, and most were seen once or only read.
 - While its disk hangs, a robot's radio stops, yet its status lists its peers.
 - A late log that is added to a stopped further shift is refused as a repeat. `run.json`'s command for a shift in place would start another.
 - Machines whose recordings differ only after 100 values, or only in links, may still join.
-- A `rename --from` that was 50 too high left those measurements out.
 - A spin among position fixes cost a true fix, at 8.4 sigma. A moved tag with a false step was 32 sigma off. Before slips were covered by solving, those were 2.8 and 16.
 - Swapped labels with a rough camera gave sigmas of 33 m. A spin whose sightings came 20 s late disputed three sound tags.
 - In one virtual run, a settled listener had a tag 29 mm off, at 0.995 of the batch's sigma.

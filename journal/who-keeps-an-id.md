@@ -26,10 +26,11 @@ Two groups that each know one of the vehicles are alike but for their times. So 
 
 ## What is left
 
-A newcomer whose clock is far behind, and which has had company, passes for the first. The running vehicle stalls until the newcomer has renounced its log or been renamed, and then needs a restart. Nothing is lost.
-If only a courier has met both, that is undecidable: the vehicle hears just what a second drive among strangers does.
+A newcomer whose clock is far behind, and which has had company, passes for the first. If it is in reach it renounces its log, and the running vehicle [waits for that](bugs/bug-wrong-clock-stalls-the-first-vehicle.md).
+If only a courier has met both, that is undecidable: the vehicle hears just what a second drive among strangers does. It stalls until the newcomer is renamed, and then needs a restart. Nothing is lost.
 
-A sum can arrive before the word that casts out its author. A robot that is catching up then uses it for a moment, beside the same drive under its new id.
+A copy of a parked vehicle's disk that drives on takes the id. The fleet hears the same bytes if that disk was moved to a spare computer, where the other choice cost 2,454 measurements.
+The parked one leaves the radio and says why, and all that it had stays in the map.
 
 ## The search
 

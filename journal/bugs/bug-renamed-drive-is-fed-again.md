@@ -12,4 +12,7 @@ An operator can be led to do the same by hand. A backup from before the rename s
 made-up drives that begin alike for one. `test_a_renamed_drive_is_not_fed_to_its_old_id_again` shows it.
 
 A client may also post the drive to its old id. A later life that has all the moved life's first marks is cast out as a copy (`test_a_renamed_drive_counts_once_if_it_is_posted_to_its_old_id`).
-One equal mark would not do, since two drives may begin with the same hundred surveys. A drive that began on a backup has its marks at other `seq`s, and is not known again in this way.
+One equal mark would not do, since two drives may begin with the same hundred surveys. 
+A drive that began on a backup has its marks at other `seq`s. A life whose log agrees with them all now marks those too (`test_nor_does_a_drive_that_began_on_a_backup_count_twice`).
+The first version of that renounced every life of the copy's log, and so erased the backup's own drive. Only the copy and its heirs go now.
+A repost that ends before the moved drive's last first mark, at most 1,024 measurements in, is not known.

@@ -6,6 +6,7 @@ from driftmap.engines.clustered.issuing.marks import Marks
 from driftmap.model.errors import InputError
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, drive, later, new_id_is_unused  # noqa: F401
+from tests.open_bugs import open_bug
 
 STRANGER = 3
 
@@ -127,6 +128,12 @@ def test_nor_does_a_wrong_clock_stop_the_running_vehicle_meanwhile(how, poses):
     assert table.status(0).state != "stalled", "it has been displaced"
     assert_nobody_has_noticed(table)
     assert_a_new_id_mends_it(table)
+
+
+@open_bug("it has been displaced", "it hears just what a second drive among strangers does")
+def test_nor_does_it_by_a_courier():
+    meet(table := apart(clock_s=-1e9), "by a courier")
+    assert table.status(0).state != "stalled", "it has been displaced"
 
 
 def test_an_idle_original_leaves_its_id_to_the_copy_that_has_carried_its_log_on():
