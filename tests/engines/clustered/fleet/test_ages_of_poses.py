@@ -2,6 +2,7 @@
 
 import pytest
 
+from driftmap.engines.clustered.issuing.reporting import Reporting
 from driftmap.model.measurements import Odometry
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
@@ -48,3 +49,14 @@ def test_a_clock_that_was_wrongly_put_forward_before_a_restart_leaves_no_trace(w
     table.jump_clock(1, -600.0 * (not while_down))
     table.run_for(10)
     require_age(table, 5)
+
+
+def test_a_start_reports_the_pose_whose_report_a_power_loss_took(monkeypatch):
+    table = Table({0: [], 1: renumbered([PRIOR, *drive(2, 600)])})
+    with monkeypatch.context() as patch:
+        patch.setattr(Reporting, "whereabouts", lambda _: None)
+        table.run_until(13.0)
+    assert 1 in table.included(0) and not others(table, 0)
+    table.reboot(1)
+    table.run_for(5.0)
+    assert 1 in others(table, 0)

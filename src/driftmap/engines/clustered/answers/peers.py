@@ -145,6 +145,11 @@ class Heard:
     def _sources(self) -> list[_Source]:
         return [(word.robot, word.life, word.body) for word in self._placed.values()]
 
+    def newest_pose(self, robot: int) -> int:
+        """In any word of that robot's, or -1."""
+        lives = [life for speaker, life in self._bodies if speaker == robot]
+        return max((word.said.pose for life in lives for word in self._words_of(robot, life)), default=-1)
+
     def words(self, own: int, outcasts: Container[int]) -> dict[int, list[Word]]:
         """By robot, the newest pose first."""
         return {x: _dated(sorted(some, key=_newest_first)) for x, some in self._unread(own, outcasts).items()}
