@@ -3,15 +3,16 @@
 import numpy as np
 import pytest
 
-from tests.open_bugs import with_control
+from tests.engines.clustered.fleet.test_calibration import converged
+from tests.open_bugs import open_bug, with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, cruise, go
-from tests.verdicts.told import played
+from tests.verdicts.told import REJECTED, played
 
 
-def partly_surveyed(seed, bend, false_by_m):
+def partly_surveyed(seed, bend, false_by_m, *sensors):
     """Three surveys of plan alone and three of height alone, of which one may be false."""
     mine, surveys = Mine(seed, 60, dim=3, bend=bend).hang_tags(6), []
-    mine.drive(0, [cruise(20, 3)], hz=4, prior=False)
+    mine.drive(0, [cruise(20, 3)], *sensors, hz=4, prior=False)
     for number, tag in enumerate(mine.rng.permutation(len(mine.tags))[:6].tolist()):
         surveys.append(survey := mine.survey(tag))
         for axis in (0, 1) if number % 2 else (2,):
@@ -47,6 +48,29 @@ MORE = [pytest.param(seed, bend, marks=pytest.mark.long) for seed in range(200, 
 def test_a_false_partial_survey_costs_a_true_one_only_in_a_covered_conflict(seed, bend):
     (told := played(partly_surveyed(seed, bend, 8))).require_covered()
     told.require_kept("survey", but=bool(told.status.conflicts))
+
+
+@pytest.mark.parametrize(("seed", "bend", "false_by_m"), [(300025, 0.01, 8), (300034, 0.04, 3)])
+def test_the_rest_place_the_map_if_its_shape_rules_out_their_other_placing(seed, bend, false_by_m):
+    (told := played(partly_surveyed(seed, bend, false_by_m))).require_covered()
+    assert {*told.snapshot.poses.frames} == {"mine"}
+
+
+@open_bug(REJECTED, "the roll is all but free, and the solve that tests them wanders")
+def test_and_all_stay_if_they_leave_it_in_a_local_frame():
+    played(partly_surveyed(300013, 0.01, 8)).require_kept("survey")
+
+
+@open_bug(REJECTED, "only surveys could show that the camera is wrong, and not the wheels")
+def test_a_wrong_tag_size_costs_no_partial_survey():
+    played(partly_surveyed(0, 0.04, 0, Camera(scale=1.02))).require_kept("survey")
+
+
+@open_bug("robot 0 (inflates|answers in)", "the audit looks for no second placing")
+@pytest.mark.parametrize(("seed", "bend", "false_by_m"), [(101, 0.04, 8), (104, 0.04, 8)])
+def test_the_audit_allows_for_two_placings(seed, bend, false_by_m):
+    verdict = converged(played(partly_surveyed(seed, bend, false_by_m)).table)
+    assert verdict.held, verdict.detail
 
 
 @with_control

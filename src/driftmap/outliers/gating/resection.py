@@ -18,6 +18,7 @@ from driftmap.gaussian.solution import Solution
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.gating.chi_squared import covariance_of
 from driftmap.outliers.gating.state import State
 from driftmap.outliers.structure.ends import ASSUMED_SIGMA_M
 from driftmap.outliers.structure.joining import FIRM_SIGMAS, Join
@@ -87,7 +88,7 @@ def is_partial(survey: Factor) -> bool:
 
 def as_surveyed(group: Group, surveys: list[Factor], points: Floats) -> Floats:
     """The motion that best takes those points to their surveys."""
-    return _onto_surveys(group, _surveyed(group, surveys, points))[0]
+    return _onto_surveys(group, _surveyed(group, surveys, points), np.zeros((*points.shape, 1)))[0]
 
 
 def _surveyed(group: Group, surveys: list[Factor], points: Floats) -> _Seen:
@@ -157,17 +158,17 @@ def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:
     motions = group.generators(seen.points - seen.points[0]).reshape(-1, group.dof)
     bends = (errors - motions @ np.linalg.lstsq(motions, errors)[0]).reshape(*seen.points.shape, -1)
     seen = seen._replace(slack_m=np.sqrt(ASSUMED_SIGMA_M**2 + scale * (bends**2).sum(axis=1).mean(axis=1)))
-    motion, agreeing, is_sure = _onto_surveys(group, seen)
+    motion, agreeing, is_sure = _onto_surveys(group, seen, bends := scale**0.5 * bends)
     # A false survey must not choose between two placings that the others allow.
     if is_sure and len(own) > len(agreeing) > len(own) / 2:
-        is_sure = _onto_surveys(group, seen.only(agreeing))[2]
+        is_sure = _onto_surveys(group, seen.only(agreeing), bends[agreeing])[2]
     if not (is_sure and 2 * len(agreeing) > len(own)):
         return None
     return Join(0, int(state.frames[backbone.candidates.far[own[0]]]), own, own[agreeing], motion)
 
 
-def _onto_surveys(group: Group, seen: _Seen) -> tuple[Floats, Ints, bool]:
-    return _motion(group, seen, group.point_residual, np.median(seen.stated, axis=0), 0.0, are_surveys=True)
+def _onto_surveys(group: Group, seen: _Seen, bends: Floats) -> tuple[Floats, Ints, bool]:
+    return _motion(group, seen, group.point_residual, np.median(seen.stated, axis=0), 0.0, bends)
 
 
 def _by_sightings(state: State, seen: Ints, scale: float) -> Join | None:
@@ -211,9 +212,17 @@ def _seen(state: State, own: Ints, scale: float) -> _Seen:
 
 
 def _motion(
-    group: Group, seen: _Seen, residual: Residual, middle: Floats, within_m: float, are_surveys: bool = False
+    group: Group,
+    seen: _Seen,
+    residual: Residual,
+    middle: Floats,
+    within_m: float,
+    bends: Floats | None = None,
 ) -> tuple[Floats, Ints, bool]:
-    """What best takes the points to where the poses see them, who agrees, and whether nothing else does."""
+    """What best takes the points to where the poses see them, who agrees, and whether nothing else does.
+
+    Surveys come with samples of how the points' shape `bends`.
+    """
     effort.spend(_SEARCH_EFFORT)
     dim, centre = group.dim, seen.points.mean(axis=0)
     motions = _starts(group, _STARTS, middle, within_m)
@@ -224,7 +233,7 @@ def _motion(
     motions = motions[np.sort(np.unique((placed / APART_M).round(), axis=0, return_index=True)[1])]
     costs, is_close = np.full(len(motions), np.inf), np.ones(len(motions), dtype=np.bool_)
     # A start that is still on its way to the best is no rival. Along the arcs of ranges none comes to rest.
-    for _ in range(_STEPS if are_surveys else 1):
+    for _ in range(1 if bends is None else _STEPS):
         motions, misfits, information = _descended(group, motions[is_close], seen, residual, _LAST_STEPS)
         before, costs = costs[is_close], robust_costs(misfits, dim)
         placed, best = group.from_local(motions[:, None], points), int(costs.argmin())
@@ -233,6 +242,11 @@ def _motion(
         if np.allclose(costs[is_rival], before[is_rival], rtol=_AT_REST):
             break
     agreeing = np.flatnonzero(misfits[best] < gate(dim))
+    if bends is not None and len(agreeing) == len(points) and is_rival.any():
+        # The slack lets a rival fit that the shape's own covariance rules out.
+        covariance = covariance_of(bends.reshape(1, points.size, -1))[0]
+        least, *chi2s = (_misfit(group, x, seen, covariance) for x in (motions[best], *motions[is_rival]))
+        is_rival = ~(np.array(chi2s) > least + gate(group.dof, RIVAL_ALARM) * max(least / gate(1), 1.0))
     is_firm = np.linalg.eigvalsh(information[best])[0] > (FIRM_SIGMAS / APART_M) ** 2
     motion = motions[best].copy()
     motion[:dim] = group.from_local(motion, -centre)
