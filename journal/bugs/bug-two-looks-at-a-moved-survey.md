@@ -1,0 +1,9 @@
+# A surveyed tag's move went unseen, and left it 47 sigma off (partly mended)
+
+**Found by** the sweep of small fleets, at seed 100126.
+
+**Cause.** Each of two sums had one look at the new place, and passed its test. In fleets like it, a term had more often averaged the two places.
+
+**Fix.** [A cut at a lower gate, and a cover](../moves-since-a-survey.md). They halve the misses.
+
+**Tests.** `test_a_surveyed_tag_covers_a_move_that_few_looks_show` and `test_and_one_that_two_sums_show_by_a_look_each`. `test_and_one_that_a_sum_hides` is an expected failure.
