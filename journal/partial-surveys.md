@@ -32,8 +32,8 @@ The one miss has nothing rejected: the false height fits as a true one would, an
 | option | outcome |
 | --- | --- |
 | count a partial survey as less of a hold, so that [its other side](solving-the-other-side.md) is tried | Not built. A selection with the false survey still in takes up to 8,000 steps, and there is one for each survey |
-| select as before, and search only if a survey is lost | Misses fell from 17 to 6, but CPU rose. With the axle's new start, one drive spent the whole allowance before the search began, and stalled |
-| **search first, and select with the false survey only if the shape may be at fault** | Chosen. The most that any of the 110 took was 6,400 steps |
+| select as before, and search only if a survey is lost | In 90 drives, misses fell from 16 to 6, but CPU rose. With the axle's new start, one drive spent the whole allowance before the search began, and stalled |
+| **search first, and select with the false survey only if the shape may be at fault** | Chosen. The most that any of 110 drives took was 6,400 steps |
 | go on to dearer explanations while the selection confirms none | With a wrong tag size, 8 of 15 drives stalled, where 3 had. Now 1 does |
 | solve each trial's other sides | 21,000 steps for a moved tag, against 6,500. Only the winner's are solved |
 | judge a second placing with 5 cm of slack on every point | 11 of the 60 were placed. Some rivals had a χ² of 79 to 297 by the shape's own covariance, which now decides |

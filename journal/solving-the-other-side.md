@@ -39,5 +39,5 @@ The made-up swing of a hinge's anchor is gone. The linear swing stays for doubtf
 ## Left open
 
 - Two false surveys that agree with a third by chance beat one true prior, by 87 sigma. Those are the data of one false prior, and a cover would blur every map that rejects one.
-- The audit knows nothing of swapped labels or of a slight run of fixes, and calls those covers inflated.
+- The audit knew nothing of swapped labels or of a slight run of fixes, and called those covers inflated. That [has been mended](bugs/bug-audit-of-a-slight-run.md).
 - The bounds on passes and on rivals are still silent. Fleets with a wrong tag size [reach them and must settle](giving-up.md), and we made no new attempt.

@@ -2,7 +2,7 @@
 
 **Found by** the model that wrote [the rule for sessions](../trust-in-files.md).
 
-**How it showed.** The later drive was 28 m and 508 sigma off.
+**How it showed.** The later drive was 29 m and 508 sigma off.
 
 **Cause.** Such an edge has the shape of a branch's odometry.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The search for a frame by such surveys sees only those that are candidates. One that led its tag was none, and the search then had as few as three.
 
-**Fix.** A survey that gives no point leads only if no sighting is sharper. Three of the 30 still lose their true surveys, and stay in a local frame: with a false one among them, a second placing fits nearly as well. That is open.
+**Fix.** A survey that gives no point leads only if no sighting is sharper. Three of the 30 still lost their true surveys: with a false one among them, a second placing fitted nearly as well. [Solving each placing](../partial-surveys.md) mended that.
 
-**Tests.** `test_true_ones_are_kept_where_only_lone_sightings_hold_some_of_their_tags`, whose seed 38 is expected to fail.
+**Tests.** `test_true_ones_are_kept_where_only_lone_sightings_hold_some_of_their_tags`.

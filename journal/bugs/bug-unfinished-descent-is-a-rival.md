@@ -1,4 +1,4 @@
-# One false partial survey cost all the true ones (partly mended)
+# One false partial survey cost all the true ones
 
 **Found by** a sweep of drives with [stations and bench marks](bug-partial-survey-leads.md).
 
@@ -10,6 +10,6 @@
 | --- | --- |
 | leave a nearby one that blames another survey to the contest of rivals | Of 30 drives with two false surveys, none lost a true one, where six had. But the contest is linear, and misses a wide roll: a tester got a tag 1,213 sigma off. Undone |
 | count only one with no more false surveys than the best | A new miss of 570 sigma |
-| **any rival leaves the map unplaced** | Kept. A true tie still costs every survey |
+| **any rival leaves the map unplaced** | Kept. A tie then cost every survey, until [each placing was solved](../partial-surveys.md) |
 
-**Tests.** Seed 51 of `test_true_ones_are_kept_where`. Seed 77 is a true tie, and an expected failure.
+**Tests.** Seeds 51 and 77 of `test_true_ones_are_kept_where`.
