@@ -100,6 +100,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A sensor's error is covered by the weight of the evidence for it](weight-of-evidence.md)
 - [The steps beside a slip are covered by solving with them freed](suspect-steps.md)
 - [A moved tag is found by all its sightings together](moves-by-all-sightings.md)
+- [A surveyed tag that moves, and is seldom seen](moves-since-a-survey.md)
+- [False surveys of plan or height alone are found by solving each placing](partial-surveys.md)
 
 ## The solver
 
