@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise
 from tests.verdicts.told import played
 
 
-@open_bug_with_control("a sound drive has conflicts", "journal/bugs/bug-longer-steps-are-doubted.md")
+@with_control
 def test_a_step_that_took_longer_is_in_no_doubt(trigger):
     mine = Mine(0, 100).hang_tags(10)
     mine.drive(0, [cruise(100, 1)], Camera(every=2, field_rad=2.4), hz=5)

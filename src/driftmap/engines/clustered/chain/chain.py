@@ -1,7 +1,7 @@
 """Consecutive poses with their odometry, sightings and tilts, as arrays."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain as flattened
 from typing import Self
@@ -175,6 +175,15 @@ class Chain:
         poses = self.poses[first : last + 1]
         tilts = self.tilts.within(self.poses[first], self.poses[last])
         return Chain(self.group, poses, self.steps[first:last], self.sightings[start:stop], tilts)
+
+    def evened(self) -> "Chain":
+        """As if each step had gone on at its speed for a usual step's time. It is itself if they all have."""
+        steps = self.steps
+        if (steps.spans == 1).all():
+            return self
+        values = self.group.exp(self.group.log(steps.values) / steps.spans[:, None])
+        roots = steps.roots * steps.spans[:, None, None]
+        return replace(self, steps=Steps(steps.seqs, values, roots, np.ones(len(steps))))
 
     def keeping(self, sightings: Bools) -> "Chain":
         """The same poses, with only those sightings."""

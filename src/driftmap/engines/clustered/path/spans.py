@@ -11,6 +11,7 @@ from driftmap.model.arrays import Floats
 _EVEN = 0.05  # Of a usual step.
 _SHORTEST = 0.01
 _ROUGHER = 1.5  # Speeds may be so many times rougher than the steps, if the times are true.
+_MANOEUVRES = 0.1  # Of a step: the roughness that stops and starts may add to that.
 
 
 def spans_of(chain: Chain, times_s: Floats, step_s: float) -> Floats:
@@ -25,9 +26,10 @@ def spans_of(chain: Chain, times_s: Floats, step_s: float) -> Floats:
     if np.abs(spans - 1).max() < _EVEN:
         return even
     lengths = np.linalg.norm(chain.group.log(chain.steps.values), axis=1)
-    plain, timed = (np.median(np.abs(np.diff(x, 2))) for x in (lengths[1:], lengths[1:] / spans))
-    if timed * np.median(spans) > _ROUGHER * plain + _SHORTEST * np.median(lengths):
-        return even
+    plain, timed = np.abs(np.diff([lengths[1:], lengths[1:] * np.median(spans) / spans], 2))
+    for average, slack in (np.median, _SHORTEST), (np.mean, _MANOEUVRES):  # A burst shows in the mean.
+        if average(timed) > _ROUGHER * average(plain) + slack * average(lengths):
+            return even
     # The first step began in the block before, and is taken to be as fast as the second.
     first = spans[0] * lengths[0] / lengths[1] if lengths[1] else 1.0
     return np.append(np.clip(first, spans.min(), spans.max()), spans)

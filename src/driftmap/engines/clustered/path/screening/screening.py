@@ -74,7 +74,12 @@ def glimpses(chain: Chain) -> Bools:
 
 
 def leaps(chain: Chain) -> Bools:
-    """The steps that are far unlike those around them, as when a wheel spins. They may be true."""
+    """The steps that are far unlike those around them, in length and in speed, as when a wheel spins."""
+    found = _leaps(chain)
+    return found & _leaps(chain.evened()) if found.any() else found
+
+
+def _leaps(chain: Chain) -> Bools:
     dim, count = chain.group.dim, len(chain.steps)
     if count <= _LEAP_STEPS:
         return np.zeros(count, dtype=np.bool_)
