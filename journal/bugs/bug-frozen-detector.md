@@ -11,6 +11,6 @@ and afterwards the tags jump by just what the wheels counted. The reader of bags
 **Fix.** A tag's equal sightings in a row are copies of the first, and are rejected, if the steps between them would have moved the tag by more than the noise of both. Sixteen seeded hangs of 1 to 6 s, at 2 to 20 Hz, cost no true measurement.
 Rejecting every equal sighting was not tried: a coarse camera repeats itself honestly, and so does one that stands.
 
-**What is left.** Ranges alone don't say how far a tag should have moved, and steps from keyframes make no chain, so those repeats go to the judge. A detector that hangs while its vehicle stands counts its reading many times.
+**What is left.** Ranges alone don't say how far a tag should have moved, and steps from keyframes make no chain, so those repeats go to the judge. So do those of a detector that hangs while its vehicle [stands](bug-held-fixes-and-steps.md).
 
 **Tests.** `tests/verdicts/test_held_readings.py` and `tests/verdicts/test_one_vehicle_hooked_up_wrongly.py`.

@@ -13,6 +13,10 @@ In two, no step was rejected, and sound tags were disputed instead.
 **Fix, for fixes.** The owner rejects a prior that equals those just before it, once its steps have taken it further from the first than noise explains. The later equal ones stay out, even if it parks.
 The way must be at least half direct, since a vehicle may post its dock's pose at every visit.
 
+**A regression,** found by a tester, a model. A vehicle posted its dock's pose each second while its wheels spun. The false steps then proved the true priors held, and tags were 79 sigma off, where a conflict had covered them.
+So a fix now counts as held only if another value came before it, and the wheels have not halted since it first came. Sightings need the second too: a parked vehicle's gyro had cost a steady camera 640 of them.
+A sensor that hangs while its vehicle stands is therefore judged as it was before.
+
 **Steps are still open.** Encoders repeat their counts honestly at a steady speed, so equal steps prove nothing. No fix was tried.
 
 **Tests.** `tests/verdicts/test_held_readings.py` and `tests/verdicts/test_sensors_that_repeat_themselves.py`.

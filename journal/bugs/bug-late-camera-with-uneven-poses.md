@@ -15,6 +15,9 @@ In five of five drives the lag was not found, and `/v1/nearby` covered 22 to 40%
 | always believe `t` | Not built: a client may stamp a whole batch alike, or by its arrival |
 | **believe a block's times unless they make its speeds rougher than its steps** | Kept. Even logs have spans of exactly one, and are as before |
 
+**A regression,** found by a tester, a model. The first version compared the median roughness alone, so a few stamps that came in a burst passed, and gave speeds of 100 times the true ones. One late camera lost 76 true steps.
+The mean must now pass too, and the tester's 14 drives are as they were before the fix.
+
 The audit's own estimate had the same fault, and called four of six right answers 2.5 to 2.8 times too wide. It now goes by the times too, in code of its own.
 
 **Cost.** Eight bytes a step in a robot's scratch files, and eight a measurement in the audit. A drive with keyframes still counts its lag in poses.

@@ -60,3 +60,22 @@ def test_a_docks_pose_counts_at_every_visit():
         mine.prior(0, pose, 0.05, 0.01).update(value=dock, false=False)
     mine.prior(0, 3, 0.05, 0.01).update(value=dock, false=True)  # A copy.
     assert not played(mine).lost()
+
+
+@pytest.mark.parametrize("first_tag_m", [14, -4])
+def test_wheels_that_spin_at_a_dock_cost_none_of_its_priors(first_tag_m):
+    mine = Mine(1, 30).hang_tags(6, first_m=first_tag_m)
+    wheels = Wheels(slip=lambda t, step: np.add(step, [0.1, 0, 0]) if 2 < t < 7 else None)
+    mine.drive(0, [stop(12), go(25, 2)], wheels, hz=5)
+    (dock,) = mine.of_kind("pose_prior")
+    for pose in range(5, 60, 5):
+        mine.prior(0, pose)["value"] = dock["value"]
+    (told := played(mine)).require_covered()
+    if first_tag_m < 0:
+        told.require_kept("pose_prior")
+
+
+def test_a_gyro_that_drifts_while_parked_costs_a_steady_camera_nothing():
+    mine = Mine(2, 30).hang_tags(6)
+    mine.drive(0, [go(12, 2), stop(120), go(12, 2)], Wheels(bias_deg_s=0.1), Camera(roughness=0), hz=2)
+    played(mine).require_kept("sighting")

@@ -61,14 +61,14 @@ def test_a_prompt_camera_is_given_no_lag(kept):
     told.require_narrow()
 
 
-@pytest.mark.parametrize("lag_poses", [0, 1])
-def test_stamps_that_stall_and_burst_change_nothing(lag_poses):
-    """A client stamps what it posts as it posts it, and is held up for 3 s now and then."""
+@pytest.mark.parametrize(("lag_poses", "stall_s", "every_s"), [(0, 3, 11), (2, 0.25, 2)])
+def test_stamps_that_stall_and_burst_change_nothing(lag_poses, stall_s, every_s):
+    """A client stamps what it posts as it posts it, and is held up now and then."""
     mine = Mine(0, 60).hang_tags(5)
     mine.drive(0, [go(15, 2), stop(2)] * 3, Camera(every=2, lag_poses=lag_poses), hz=10)
     for each in mine.measurements[0]:
-        each["t"] += max(3 - (each["t"] - 4) % 11, 0) * 0.999
+        each["t"] += max(stall_s - (each["t"] - 4) % every_s, 0) * 0.999
     told = played(mine)
-    assert told.status.calibration["camera_lag_poses"].covered == pytest.approx(lag_poses, abs=0.3)
+    assert told.status.calibration["camera_lag_poses"].covered == pytest.approx(lag_poses, rel=0.3)
     assert lag_poses or not (told.lost() or told.status.conflicts)
     told.require_covered()

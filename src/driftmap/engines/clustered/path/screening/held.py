@@ -2,6 +2,7 @@
 
 A detector that hangs does so, and a receiver that has lost its signal. They agree with each other perfectly,
 so they would outvote the true steps. A coarse sensor also repeats itself, but not after so long a way.
+Readings that were already equal at a halt may be true, and then it is the wheels that spin.
 """
 
 from collections.abc import Container
@@ -11,6 +12,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain import spots
 from driftmap.engines.clustered.chain.chain import Chain, noise_roots
+from driftmap.engines.clustered.path.screening.stands import halted
 from driftmap.engines.clustered.path.store import BLOCK_STEPS, ReadLog, Store
 from driftmap.gaussian import motion, regular
 from driftmap.gaussian.gate import gate
@@ -36,12 +38,14 @@ def held_sightings(chain: Chain) -> Bools:
     of_m, of_rad = (x[chain.seen_from[rows]] - x[chain.seen_from[firsts]] for x in _drifts(chain))
     levers = np.square(now - poses[chain.seen_from[rows], : chain.group.dim]).sum(axis=1)
     has_moved = np.square(now - was).sum(axis=1) > gate(chain.group.dim) * (noise + of_m + of_rad * levers)
+    halts = np.append(0, halted(chain).cumsum())
+    has_moved &= halts[chain.seen_from[rows]] == halts[chain.seen_from[firsts]]
     held[rows] = np.isin(run[is_same], run[is_same][has_moved])
     return held
 
 
 def is_held_fix(store: Store, read_log: ReadLog, fix: PosePrior, known: Container[int]) -> bool:
-    """Whether it equals the priors just before it, and they are `known` to be held or it has driven off.
+    """Whether it equals the priors just before it, and they are `known` to be held or it has driven off since.
 
     A vehicle that comes back to its dock may post the dock's pose again, so the way must also be direct.
     """
@@ -55,8 +59,11 @@ def is_held_fix(store: Store, read_log: ReadLog, fix: PosePrior, known: Containe
     two = [*islice(equal, 2)]
     if len(two) == 2 and two[0].seq in known and two[0].pose != two[1].pose:  # Or else that is just a copy.
         return True
-    first = max(store.number_from(min(m.pose for m in (fix, *two, *equal))), start)
-    if first == last:
+    run = [fix, *two, *equal]
+    first = max(store.number_from(min(m.pose for m in run)), start)
+    if first == last or len(run) > min(len(seqs), _MOST_FIXES):  # No other value came before.
+        return False
+    if halted(store.chain(max(first - 2, start), last)).any():
         return False
     chain, dim = store.chain(first, last), store.group.dim
     off_m = np.linalg.norm(motion.reckon(chain.steps.values)[-1, :dim])
