@@ -7,12 +7,12 @@ import pytest
 
 from tests.open_bugs import with_control
 from tests.verdicts.drawn.trial import Trial
-from tests.verdicts.mines import Camera, Mine, go
+from tests.verdicts.mines import Camera, Mine, go, stop
 from tests.verdicts.told import TOO_WIDE, played
 
 
-def played_with_keyframes(mine, camera):
-    mine.drive(0, [go(30, 2.5)], camera, hz=4)
+def played_with_keyframes(mine, camera, legs=None):
+    mine.drive(0, legs or [go(30, 2.5)], camera, hz=4)
     for step in mine.of_kind("odometry"):
         step["from"] = (step["to"] - 1) // 3 * 3
         true = mine.group.between(mine.poses[0][step["from"]], mine.poses[0][step["to"]])
@@ -62,3 +62,9 @@ def test_poses_between_keyframes_are_covered_wherever_wheels_may_have_stuck():
         true = mine.group.identity() if is_stuck else mine.group.between(*ends)
         step.update(mine._noisy_pose(true, 0.005, 0.001))
     played(mine).require_covered()
+
+
+def test_sound_steps_from_keyframes_list_no_conflict_at_a_stand():
+    mine = Mine(0, 30).hang_tags(5)
+    told = played_with_keyframes(mine, Camera(), [go(10, 2.5), stop(20), go(10, 2.5)])
+    assert not told.status.conflicts

@@ -72,3 +72,4 @@ def test_stamps_that_stall_and_burst_change_nothing(lag_poses, stall_s, every_s)
     assert told.status.calibration["camera_lag_poses"].covered == pytest.approx(lag_poses, rel=0.3)
     assert lag_poses or not (told.lost() or told.status.conflicts)
     told.require_covered()
+    assert (verdict := converged(told.table)).held, verdict.detail

@@ -193,8 +193,9 @@ def _speeds(steps: Factors, moves: Floats) -> Floats:
     if not (usual_s := np.median(took_s[follows])) > 0:
         return moves
     speeds = moves * np.where(follows & (took_s > 0), usual_s / np.maximum(took_s, usual_s / 100), 1)[:, None]
-    plain, timed = (np.median(np.abs(np.diff(np.linalg.norm(x, axis=1), 2))) for x in (moves, speeds))
-    return speeds if timed < 2 * plain else moves
+    plain, timed = np.abs(np.diff(lengths := np.linalg.norm([moves, speeds], axis=2), 2))
+    is_bursty = timed.mean() > 2 * plain.mean() + lengths[0].mean() / 10
+    return speeds if np.median(timed) < 2 * np.median(plain) and not is_bursty else moves
 
 
 def _excess(bulk: Problem, problem: Problem, state: Floats) -> float:

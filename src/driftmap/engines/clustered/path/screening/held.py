@@ -45,7 +45,7 @@ def held_sightings(chain: Chain) -> Bools:
 
 
 def is_held_fix(store: Store, read_log: ReadLog, fix: PosePrior, known: Container[int]) -> bool:
-    """Whether it equals the priors just before it, and they are `known` to be held or it has driven off since.
+    """Whether it equals the priors just before it, and they are `known` to be held or it has driven off.
 
     A vehicle that comes back to its dock may post the dock's pose again, so the way must also be direct.
     """
