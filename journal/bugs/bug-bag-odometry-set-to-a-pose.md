@@ -11,4 +11,7 @@ That spares drivers that repeat stale poses, and jitter. To move too little is n
 
 Leaps of under about 10 cm or 0.1 rad, and those that come several times in a few seconds, stay ordinary steps for the robot to judge. The public bags have the same breaks as before.
 
+**A tester broke the first fix twice.** It went by the mean interval, so one long silence gave a sound bag up to 61 breaks. Gaps now stay out of that mean.
+And a rare stale pose was followed by a leap. A move may now make up for what the last second fell short of, at the speed of the move beside it.
+
 **Test.** `test_odometry_that_is_set_to_any_pose_has_one_break_there`, and beside it `test_an_untidy_driver_or_a_hard_stop_is_no_leap`.

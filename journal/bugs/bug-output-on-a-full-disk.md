@@ -9,6 +9,6 @@ Both start on the same full disk if their output goes elsewhere.
 For `up`, `Display` ignores a write that fails, but the text stays in the buffer. `fork` in `system/children.py` then flushes it again, and raises.
 
 **Fix.** Every command's standard error, and the robot's one line of standard output, go through a file that drops what it can't write. Guarding each write would not do, since Python keeps the text and fails again at the next flush.
-A command whose result is its standard output, such as `query`, still fails.
+A command whose result is its standard output, such as `query`, still fails. A tester then found that a full pipe which does not block raises no error at first, and ended the fleet. That is dropped too.
 
 **Tests.** `test_a_robot_starts_though_its_output_finds_no_room` and `test_a_fleet_starts_though_its_output_finds_no_room`.

@@ -8,6 +8,7 @@ from contextlib import suppress
 
 import pytest
 
+from driftmap.cli.output import expendable
 from driftmap.client import RobotClient, RobotError
 from driftmap.fleet.folder import RunFolder
 from driftmap.robot.process import reserve_port
@@ -46,3 +47,11 @@ def test_a_robot_starts_though_its_output_finds_no_room(tmp_path, trigger):
 @with_control
 def test_a_fleet_starts_though_its_output_finds_no_room(tmp_path, trigger):
     require_start(["up", "--robots", 1, "--out", tmp_path], trigger, RunFolder(tmp_path).fleet.exists)
+
+
+def test_nor_does_a_full_pipe_that_does_not_block_stop_anything(monkeypatch):
+    ends = os.pipe()
+    with open(ends[0], "rb"), open(ends[1], "w") as pipe:
+        os.set_blocking(ends[1], False)
+        monkeypatch.setattr(sys, "__stderr__", pipe)
+        assert expendable(pipe).write("progress\n" * 10**6) == 9 * 10**6

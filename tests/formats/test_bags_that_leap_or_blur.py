@@ -74,3 +74,33 @@ def test_each_sighting_has_the_noise_that_the_bag_shows_at_its_range(power, idle
     assert len(sightings) > 0.99 * sum(x.child.startswith("tag") for x in messages)
     ratios = [x.sigma[0] / max(noise_m(np.hypot(*x.value)), 0.02) for x in sightings]
     assert np.quantile(ratios, 0.01) > 0.75 and np.quantile(ratios, 0.99) < 1.5
+
+
+@pytest.mark.parametrize("pause_s", [0, 600, 1e8])
+@pytest.mark.parametrize("hiccup", ["lost", "stale", "late"])
+def test_rare_hiccups_are_no_leaps_however_long_the_bag_falls_silent(hiccup, pause_s, tmp_path):
+    def at(t):
+        return pose(25 * np.sin(t / 10), 25 * (1 - np.cos(t / 10)), yaw=t / 10)
+
+    moves = []
+    for number, t in enumerate(np.arange(0, 40, 0.05).tolist()):
+        turn, stamp_s = number % 200 - 100, t + pause_s * (t > 2)
+        if hiccup == "stale":
+            t -= 0.05 * turn * (0 < turn < 3)
+        elif 0 < turn < 4:
+            continue
+        stamp_s += 0.19 * (hiccup == "late" and turn == 0)
+        moves.append(Message("/tf", stamp_s, "odom", "base_link", at(t)))
+    assert len(read(tmp_path / "bag", moves, Start)) == 1 + bool(pause_s)
+
+
+@pytest.mark.parametrize("count", [1, 20])
+@pytest.mark.parametrize("false_m", [0.4, 25.0])
+def test_false_looks_widen_no_others(false_m, count, tmp_path):
+    rng, drive = np.random.default_rng(0), Drive(0, 60)
+    messages = odometry(drive.times(20), lambda t: pose(t))
+    for number, t in enumerate(drive.times(10, 0.013)):
+        place = np.array([8 - t % 6, 2, 0]) + rng.normal(0, 0.02, 3)
+        place *= false_m / np.linalg.norm(place) if number % 25 == 9 and number < 25 * count else 1
+        messages.append(Message("/tf", t, "base_link", f"tag_{int(t // 6)}", pose(*place)))
+    assert np.quantile([x.sigma[0] for x in read(tmp_path / "bag", messages, Sighting)], 0.9) < 0.03

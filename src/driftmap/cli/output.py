@@ -8,7 +8,7 @@ from typing import Any, TextIO
 class _Expendable(io.FileIO):
     def write(self, data: Any, /) -> int:
         try:
-            return super().write(data)
+            return super().write(data) or len(data)  # None is from a full pipe that does not block.
         except OSError:
             return len(data)
 

@@ -14,6 +14,7 @@ from driftmap.formats.bags.settings import SPACE, Note, Settings
 from driftmap.formats.bags.tracks import Track, by_time, is_pose, longest_silence_s
 from driftmap.formats.bags.variances import MOST_VARIANCE, is_variance
 from driftmap.formats.timeline import CLOCK_JUMP_S
+from driftmap.geometry.group import TINY
 from driftmap.model.arrays import Bools, Floats
 from driftmap.model.errors import InputError
 
@@ -148,25 +149,37 @@ def _unbroken(rows: Floats, is_ever_sure: bool, settings: Settings, note: Note) 
     return [rows[part] for part in parts]
 
 
+def _usual_interval_s(times_s: Floats) -> float:
+    """The mean of those that are no gaps."""
+    gaps_s = np.diff(times_s)
+    return float(gaps_s[usual].mean()) if (usual := gaps_s <= longest_silence_s(times_s)).any() else np.inf
+
+
 def _leaps(rows: Floats) -> Bools:
     """The intervals whose move is far from those before and after, and from the odometry's habits nearby.
 
-    A radian counts as a metre. To move less than a neighbour is no leap, since a stamp may be late.
+    A radian counts as a metre. Since stamps may be late and poses stale, it is no leap to move too little, or
+    to make up for that soon after.
     """
     leaps, at = np.zeros(len(rows) - 1, bool), np.flatnonzero(is_pose(rows))
     if len(at) < 3:
         return leaps
     times_s, poses = Track.of(rows)
     gaps_s, turns = np.diff(times_s), SPACE.difference(poses[:-1], poses[1:])[:, 3:]
-    moves, surprises = np.hstack([np.diff(poses[:, :3], axis=0), turns]), np.full(len(gaps_s), np.inf)
+    moves, usual_s = np.hstack([np.diff(poses[:, :3], axis=0), turns]), _usual_interval_s(times_s)
+    lengths = np.linalg.norm(moves, axis=1) + TINY
+    since, gone = times_s.searchsorted(times_s[:-1] - longest_silence_s(times_s)), lengths.cumsum() - lengths
+    surprises = np.full((2, len(moves)), np.inf)  # By its own interval, and with what it may make up for.
     for own, beside in permutations([slice(1, None), slice(-1)]):
-        most = moves[beside] * (gaps_s[own] / gaps_s[beside].clip(gaps_s.mean())).clip(1)[:, None]
-        shares = np.vecdot(moves[own], most) / np.vecdot(most, most).clip(np.finfo(float).tiny)
-        misses = np.linalg.norm(moves[own] - most * shares.clip(0, 1)[:, None], axis=1)
-        surprises[own] = np.minimum(surprises[own], misses)
+        per_s = 1 / gaps_s[beside].clip(usual_s)
+        owed = (times_s[1:] - times_s[since])[own] * per_s - (gone - gone[since])[own] / lengths[beside]
+        most = np.maximum.accumulate([gaps_s[own] * per_s, owed]).clip(1)
+        times = (np.vecdot(moves[own], moves[beside]) / lengths[beside] ** 2).clip(0)
+        misses = np.linalg.norm(moves[own] - moves[beside] * np.minimum(times, most)[..., None], axis=-1)
+        surprises[:, own] = np.minimum(surprises[:, own], misses)
     # The third largest, since one wild message makes two.
-    habits = rank_filter(surprises, -3, max(int(_HABITS_S / gaps_s.mean()), 3), mode="constant")
-    leaps[at[:-1]] = surprises - _HARDEST_BRAKING_M_S2 * gaps_s**2 / 2 > _LEAP * (habits + _USUAL_DRIFT[0])
+    habits = rank_filter(surprises[0], -3, max(int(_HABITS_S / usual_s), 3), mode="constant")
+    leaps[at[:-1]] = surprises[1] - _HARDEST_BRAKING_M_S2 * gaps_s**2 / 2 > _LEAP * (habits + _USUAL_DRIFT[0])
     return leaps
 
 
@@ -177,7 +190,7 @@ def _resets(rows: Floats) -> Bools:
     slack_m = np.linalg.norm(moves[:-1], axis=1) + _USUAL_DRIFT[0]
     is_at_zero = np.linalg.norm(moves[1:], axis=1) > _LEAP * (np.linalg.norm(positions[1:], axis=1) + slack_m)
     # In plan, since a base keeps its height over the floor.
-    longer = gaps_s[1:] / np.maximum(gaps_s[:-1], gaps_s.mean())  # Than the interval before.
+    longer = gaps_s[1:] / gaps_s[:-1].clip(_usual_interval_s(rows[:, TIME]))  # Than the interval before.
     too_far_m = np.hypot(*positions[1:, :2].T) - np.hypot(*moves[:-1, :2].T) * longer
     is_near = too_far_m < slack_m  # As at a dock, where only the heading may leap.
     return np.asarray(is_at_zero | is_near & _turns_to_zero(rows, longer))

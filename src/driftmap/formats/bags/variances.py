@@ -9,6 +9,8 @@ from driftmap.model.arrays import Bools, Floats
 MOST_VARIANCE = 100.0
 _MEDIAN_OF_NORMAL = 0.6745
 _BAND = 1.25  # The longest range in a band, over the shortest.
+_FEWEST = 15  # Errors in a band, so that its median outvotes a few false looks.
+_GROSS = 5  # Sigmas. A look that is so far off, and by more than its band is wide, is false.
 _AMPLE = 50  # So many errors show a band's noise, and more are likely to be of one spot.
 
 
@@ -19,13 +21,14 @@ def scatter_m(errors: Floats) -> float:
 
 def growth_of(errors: Floats, ranges_m: Floats, least_m: float) -> Floats:
     """The variance, as a polynomial in the squared range. A tag's depth blurs as that square."""
-    bands = np.log(ranges_m.clip(least_m)) // np.log(_BAND)
-    rows = []
-    for band in np.unique(bands):
-        is_in = bands == band
-        variance = scatter_m(errors[is_in]) ** 2
-        weight = np.sqrt(min(is_in.sum(), _AMPLE))
-        rows.append([variance, weight, *np.median(ranges_m[is_in]) ** np.array([4.0, 2.0, 0.0])])
+    is_noise = np.abs(errors).max(axis=1) <= np.maximum((_BAND - 1) * ranges_m, _GROSS * scatter_m(errors))
+    order = np.flatnonzero(is_noise)[ranges_m[is_noise].argsort(kind="stable")]
+    errors, ranges_m, first, rows = errors[order], ranges_m[order], 0, []
+    while first < len(errors):
+        stop = max(int(ranges_m.searchsorted(_BAND * ranges_m[first])), first + _FEWEST)
+        band = slice(first, first := stop if stop + _FEWEST <= len(errors) else len(errors))
+        powers = np.median(ranges_m[band]) ** np.array([4.0, 2.0, 0.0])
+        rows.append([scatter_m(errors[band]) ** 2, np.sqrt(min(len(errors[band]), _AMPLE)), *powers])
     if not rows:
         return np.zeros(3)
     variances, weights, powers = np.split(np.array(rows), [1, 2], axis=1)
