@@ -5,10 +5,10 @@
 A new drive on a copy of a running disk, whose `t` runs on, has no [break](writers-and-breaks.md). Marks are about a thousand `seq`s apart. So holders mix a shorter drive with the first if its robot dies,
 and `rename` can't tell how much of the old log was posted again before it. Nothing that the fleet stores can tell, so any fix costs bytes in every ordinary shift.
 
-## What was tried
+## What was built
 
 With each term, a robot sends two neighbours a *trail*: two bits of each measurement's checksum. They keep it in their history, and flood the part that a later life has not inherited.
-That life states the trail of its own first 64. Holders compare the two, and `rename` cuts at the step before the first that differs. [The patch](trails.patch) passes both tests in `test_mixed_drives.py`.
+That life states the trail of its own first 64. Holders compare the two, and `rename` cuts at the step before the first that differs. That passes both tests in `test_mixed_drives.py`.
 
 | six robots of `underfold`, 90 s | seed 1 | seed 2 |
 | --- | --- | --- |
@@ -23,9 +23,7 @@ That is about 45 B/s from each robot. None of 72 frozen schedules changed its ve
 | only the later life sends a trail | the first has no mark within a short drive |
 | compare the two lives' terms | they are cut at other `seq`s |
 
-## Why it is not in the release
+## What is left
 
-It adds datagrams to every run, and so draws every seeded test anew. There was no time left to run them all.
-
-It is also only part of a cure. It does nothing if those two neighbours are away, if the first drive was made alone, or if more than two terms were posted again.
+It does nothing if those two neighbours are away or have lost their notes, if the first drive was made alone, or if more than two terms were posted again.
 On raw path the cut is one step late one time in four.

@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.issuing import witness
+from driftmap.engines.clustered.issuing.marks import Marks
+from driftmap.engines.clustered.wire.lineage import Trail
 from driftmap.model.measurements import Odometry
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, drive, later, new_id_is_unused  # noqa: F401
@@ -85,7 +87,8 @@ def test_so_they_do_if_every_old_neighbour_has_restarted(kind, poses):
     assert (swap.table.total("outcasts"), swap.table.total("unconfirmed")) == (3, 0)
 
 
-def test_before_that_each_says_that_it_cannot():
+def test_before_that_each_says_that_it_cannot_if_no_trail_has_reached_a_neighbour(monkeypatch):
+    monkeypatch.setattr(Marks, "take_trail", lambda self: Trail.of(0, []))
     table = dead_after("summed", 20).table
     table.run_for(20.0)
     assert [table.status(robot).engine["unconfirmed_lives"] for robot in (1, 2, 3)] == [1, 1, 1]

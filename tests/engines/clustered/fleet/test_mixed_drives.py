@@ -1,11 +1,15 @@
 """A new drive under an old id that parts from the first between two marks."""
 
+import pytest
+
+from driftmap.engines.clustered.issuing.marks import Marks
+from driftmap.engines.clustered.wire.lineage import Trail
 from tests.engines.clustered.fleet.test_copies_of_running_disks import dead_after, onward
 from tests.engines.clustered.fleet.test_new_disks import NEW_ID, Swap, new_id_is_unused  # noqa: F401
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug, with_control
 
 
-@open_bug_with_control("two drives are mixed", "holders have no mark by which to compare the two logs")
+@with_control
 def test_holders_do_not_mix_a_dead_robots_short_new_drive_with_its_first(trigger):
     """In the control the new drive is long enough to pass a milestone."""
     swap = dead_after("summed", 100 if trigger else 280)
@@ -14,7 +18,7 @@ def test_holders_do_not_mix_a_dead_robots_short_new_drive_with_its_first(trigger
     swap.assert_first_drive_stands(1, 2, 3)
 
 
-@open_bug_with_control("measurements count under both ids", "the cut is after the last mark that agrees")
+@with_control
 def test_a_rename_leaves_out_the_part_of_the_old_log_that_was_posted_again(trigger):
     swap = Swap(backup="running")
     backed_up = swap.kept
@@ -29,3 +33,18 @@ def test_a_rename_leaves_out_the_part_of_the_old_log_that_was_posted_again(trigg
     swap.assert_stalls()
     first = swap.table.rename(0, NEW_ID).first
     assert first == swap.kept, f"measurements count under both ids: {swap.kept - first}"
+
+
+@open_bug("two drives are mixed|measurements count under both ids", "no mark lies where the two logs part")
+@pytest.mark.parametrize(
+    "story",
+    [
+        test_holders_do_not_mix_a_dead_robots_short_new_drive_with_its_first,
+        test_a_rename_leaves_out_the_part_of_the_old_log_that_was_posted_again,
+    ],
+    ids=["mixed", "posted again"],
+)
+def test_without_a_trail(story, monkeypatch):
+    """As if the first drive had had no neighbours."""
+    monkeypatch.setattr(Marks, "take_trail", lambda self: Trail.of(0, []))
+    story(trigger=True)

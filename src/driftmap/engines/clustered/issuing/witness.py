@@ -17,6 +17,7 @@ from driftmap.model.messages import Change, Letter
 from driftmap.system.history import HISTORY, Appender, History
 
 NOTE = HISTORY + b"marks/"
+TRAIL_NOTE = HISTORY + b"trail/"
 _LIFE, _MARK = (
     Struct(">qq"),
     Struct(">qH"),
@@ -32,7 +33,11 @@ class Witness:
 
     def read(self, letter: Letter) -> None:
         said = Testimony.from_bytes(letter.body)
-        self._note(said.robot, said.life, said.state, said.state)
+        if said.trail:
+            last = said.trail.first + said.trail.size - 1
+            self._marks.put(TRAIL_NOTE + _LIFE.pack(said.robot, said.life) + last.to_bytes(8), letter.body)
+        else:
+            self._note(said.robot, said.life, said.state, said.state)
 
     def hear(self, change: Change, hops: Mapping[int, int]) -> None:
         """A change in other robots' records."""
@@ -57,6 +62,9 @@ class Witness:
         returns, self._returns = self._returns, []
         for robot, first in returns:
             if first.parent is not None and first.inherited is not None:
+                trails = self._marks.note_keys(TRAIL_NOTE + _LIFE.pack(robot, first.parent))
+                for key in [key for key in trails if int.from_bytes(key[-8:]) > first.inherited][:2]:
+                    yield from map(Testimony.from_bytes, filter(None, [self._marks.note(key)]))
                 keys = self._marks.note_keys(prefix := NOTE + _LIFE.pack(robot, first.parent))
                 known = (_MARK.unpack(key[-_MARK.size :]) for key in keys)
                 later = [mark for mark in known if mark[0] > first.inherited]
