@@ -60,3 +60,31 @@ def test_a_start_reports_the_pose_whose_report_a_power_loss_took(monkeypatch):
     table.reboot(1)
     table.run_for(5.0)
     assert 1 in others(table, 0)
+
+
+def test_nor_does_one_that_is_undone_during_a_longer_stop():
+    table = Table({0: [], 1: renumbered([PRIOR, *drive(2, 100)])})
+    table.rest().jump_clock(1, 20.0)
+    table.run_for(3)
+    table.kill(1)
+    table.jump_clock(1, -20.0)
+    table.run_for(30)
+    table.restart(1)
+    table.run_for(5)
+    table.reboot(0)
+    table.run_for(5)
+    require_age(table, 5)
+
+
+@pytest.mark.parametrize("by_s", [-3600.0, 3600.0])
+def test_nor_does_one_that_is_wrong_just_while_the_last_path_is_shared(by_s):
+    table = Table({0: [], 1: renumbered([PRIOR, *drive(2, 100)])})
+    table.run_until(5.1)
+    assert table.acknowledged[1] == len(table.logs[1]) - 1 and 1 not in table.included(0)
+    table.jump_clock(1, by_s)
+    table.run_for(8)
+    table.jump_clock(1, -by_s)
+    table.run_for(10)
+    table.reboot(0)
+    table.run_for(5)
+    assert table.snapshot(0).peer_age_s == pytest.approx(table.now_s - 5, abs=1)

@@ -2,6 +2,7 @@
 
 from collections.abc import MutableMapping, Sequence
 from dataclasses import dataclass, field
+from math import inf
 from typing import NamedTuple
 
 import msgspec
@@ -16,7 +17,8 @@ from driftmap.engines.clustered.wire.rounding import gaps
 from driftmap.model.arrays import Ints
 
 _PREFIX, _HEAD, _BLOCK, _TIMES = b"path/", b"path/head", b"path/block/%d", b"path/times/%d"
-_DIGESTS, _STEPS = b"path/digests/%d", b"path/clock steps"
+_DIGESTS, _STEPS = b"path/digests/%d", b"path/clock"
+_CLOCK = msgspec.msgpack.Decoder(tuple[float, dict[int, float]])
 _MOST_UNNOTED = 5000  # Measurements, for a robot that begins no new block.
 
 
@@ -53,12 +55,12 @@ class Memory:
     def recalled(cls, notes: MutableMapping[bytes, bytes]) -> tuple["Memory", Recalled]:
         """Takes its own out of the notes. Unless they are all of one moment, it recalls nothing."""
         own = {key: notes.pop(key) for key in list(notes) if key.startswith(_PREFIX)}
-        steps = msgspec.msgpack.decode(own[_STEPS], type=dict[int, float]) if _STEPS in own else {}
+        lead_s, steps = _CLOCK.decode(own[_STEPS]) if _STEPS in own else (inf, {})
         try:
             head = msgspec.msgpack.decode(own[_HEAD], type=_Head)
             decode = msgspec.msgpack.Decoder(Block).decode
             blocks = [decode(own[_BLOCK % at]) for at in range(head.blocks)]
-            times = Times([own[_TIMES % at] for at in range(head.pages)], steps.items())
+            times = Times([own[_TIMES % at] for at in range(head.pages)], steps.items(), lead_s)
             off_path, repeats = map(np.cumsum, bits.unpack(head.off_path))
             if sum(block.size for block in blocks) == head.sizes and times.last_seq == head.last_seq:
                 pages = [own[_DIGESTS % at] for at in range(head.digest_pages)]
@@ -68,7 +70,7 @@ class Memory:
                 return cls(set(), repeats.tolist(), head, head.is_screened, steps), recalled
         except (KeyError, msgspec.DecodeError):
             pass
-        return cls(_steps=steps), Recalled(-1, [], Times((), steps.items()), NO_RANGES, Digests())
+        return cls(_steps=steps), Recalled(-1, [], Times((), steps.items(), lead_s), NO_RANGES, Digests())
 
     def notes(
         self,
@@ -82,7 +84,9 @@ class Memory:
         """What has changed since the last, once a block has been begun."""
         noted, encode = self._noted, msgspec.msgpack.encode
         before, self._steps = self._steps, times.steps
-        notes: dict[bytes, bytes | None] = {} if before == self._steps else {_STEPS: encode(self._steps)}
+        notes: dict[bytes, bytes | None] = (
+            {} if before == self._steps else {_STEPS: encode((times.lead_s, self._steps))}
+        )
         if len(blocks) == noted.blocks and last_seq - noted.last_seq < _MOST_UNNOTED:
             return notes
         notes |= {_BLOCK % at: encode(blocks[at]) for at in sorted(self.changed)}
