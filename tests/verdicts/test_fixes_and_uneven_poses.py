@@ -2,9 +2,10 @@
 
 import numpy as np
 
+from tests.engines.clustered.fleet.table import Table
 from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, Wheels, cruise, go, stop
-from tests.verdicts.told import MISSED, played
+from tests.verdicts.told import MISSED, REJECTED, Told, played
 
 
 @open_bug_with_control("the fixes count too much", "journal/bugs/bug-fixes-with-a-dummy-heading.md")
@@ -17,6 +18,21 @@ def test_a_fixs_unmeasured_heading_adds_no_weight(trigger):
         fix["value"][:2] = (mine.poses[0][pose][:2] + mine.rng.normal(0, sigma_m / 2, 2)).tolist()
     stated_m = played(mine).table.engine(0).poses(50, 50, 1).covariances[0, 0, 0] ** 0.5
     assert stated_m > sigma_m / count**0.5, f"the fixes count too much: a sigma of {stated_m:.3f} m"
+
+
+@open_bug_with_control(REJECTED, "journal/bugs/bug-fixes-with-a-dummy-heading.md")
+def test_nor_does_an_unmeasured_rotation_cost_true_fixes_in_space(trigger):
+    mine = Mine(2, 60, dim=3).hang_tags()
+    mine.drive(0, [cruise(20, 3)], hz=5, start_m=60, prior=False)
+    for pose in range(0, 100, 5):
+        fix = mine.prior(0, pose, 0.3)
+        fix["value"][3:], fix["sigma"][3:] = (
+            [0.0, 0.0, 0.0, 1.0] if trigger else fix["value"][3:],
+            [UNMEASURED] * 3,
+        )
+    (table := Table(mine.logs())).run_shift()
+    table.settle(30.0)
+    Told(mine, table, 0).require_kept("pose_prior")
 
 
 @with_control

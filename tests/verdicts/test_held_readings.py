@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.table import Table
+from tests.open_bugs import open_bug
 from tests.verdicts.drawn.rigs import pick
 from tests.verdicts.mines import Camera, Mine, Wheels, go, stop, there_and_back, turn_round
-from tests.verdicts.told import Told, played
+from tests.verdicts.told import MISSED, Told, played
 
 SEEDS = [0, 1, *(pytest.param(x, marks=pytest.mark.long) for x in range(2, 16))]
 
@@ -79,3 +80,15 @@ def test_a_gyro_that_drifts_while_parked_costs_a_steady_camera_nothing():
     mine = Mine(2, 30).hang_tags(6)
     mine.drive(0, [go(12, 2), stop(120), go(12, 2)], Wheels(bias_deg_s=0.1), Camera(roughness=0), hz=2)
     played(mine).require_kept("sighting")
+
+
+@open_bug(MISSED, "equal readings at a halt may be true, and then the wheels spin")
+def test_a_detector_that_hangs_at_a_stop_is_covered():
+    mine = Mine(0, 50).hang_tags(10)
+    mine.drive(0, [go(20, 1), stop(3), go(25, 1)], Wheels(0.004, 0.001), hz=5)
+    seen, hung = mine.of_kind("sighting"), range(115, 150)
+    mine.measurements[0] = [x for x in mine.measurements[0] if x.get("pose") not in hung]
+    for pose in hung:
+        again = {"pose": pose, "t": float(mine.times[0][pose]), "false": True}
+        mine.measurements[0] += [each | again for each in seen if each["pose"] == hung[0] - 1]
+    played(mine).require_covered()
