@@ -29,6 +29,7 @@ If a manoeuvre swells some axes, the quietest count, and the tags must bear them
 ## A moved tag
 
 If two or more steps are out, the test for a move is made again with all of them in. It must explain a gate more than freeing any one step does, so that a slip beside one tag is not taken for a move.
+That was not enough: a tester, a model, let wheels overcount every 3 s, and several slips together passed for one move, with a pose 29 sigma off. So no step may fail once the tag is parted.
 Where the rejected steps have parted a frame, the solution with all in comes from a selection that trusts the drive. Trusting only its steps was tried first, and one drive with stuck wheels then used up the allowance.
 
 ## The cost

@@ -20,6 +20,7 @@ The level does not doubt a pause. The mark is one bit in a raw piece, which olde
 Verdicts still go by stands on every axis. A turn on the spot is common in a pose graph, and as a cheap rival it could let false closures in. That was not tried.
 
 **What it costs.** A turn on the spot with no tag in view is now a record of its own. If it takes 8 s, or starts abruptly, the level beyond it is null, where it was bounded.
+So it is for a vehicle that has just braked to rest in a bend, or crawls through one at 5 cm/s, as it already was on a straight.
 
 **What stays.** A stop of 8 s or more, one that has not ended, and one with under three steps of braking leave the level null until something checks the path. A parked vehicle and one in a cage post the same log.
 The 8 s are a judgement of the shortest ride, and no measurement. Wheels that stick for a whole leg, from rest to rest within 8 s, pass for a pause.

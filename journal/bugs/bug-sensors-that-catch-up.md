@@ -14,6 +14,9 @@ Later poses were right in both cases, and without the faults nothing was over 3 
 Two still did while the cover looked only as far as tags stay in view, so it now goes back to the last slip, by up to 2,400 poses.
 The poses of a blind halt that ends in a contested step are covered by that step's length.
 
-**What is left.** The true steps at both ends stay rejected. Until the camera has caught up, its log is that of wheels that spun, and nothing is covered. Two real slips that cancel widen the poses between them.
+**A regression,** found by a tester, a model. Wheels that spun for a second and locked 25 s later were taken for such a pair, and 518 poses had 170 times their sigma.
+Wheels that lock show it in their own pace, and a camera that catches up does not. So the second run now counts only if the odometry went smoothly through it.
+
+**What is left.** The true steps at both ends stay rejected. Until the camera has caught up, its log is that of wheels that spun, and nothing is covered.
 
 **Tests.** `tests/verdicts/test_sensors_that_catch_up.py`.

@@ -116,8 +116,11 @@ def _blamed_on_steps(problem: Problem, selection: Selection) -> list[Move]:
     if not (whole := with_keyframes(problem, selection)):
         return []
     scale = max(selection.inliers.scale, selection.drift)
-    least = freed_of(whole, steps[whole.inside[steps]])[1].max(initial=0) + scale * gate(problem.group.dof)
+    steps, most = steps[whole.inside[steps]], scale * gate(problem.group.dof)
+    least = freed_of(whole, steps)[1].max(initial=0) + most
     if not (move := likeliest_move(whole, scale)) or move.gain < least:
+        return []
+    if freed_of(_parted(whole, move), steps)[1].max() > most:  # Several slips may together pass for a move.
         return []
     return moves if len(moves := _moves_in(replace(selection, solution=whole))) == 1 else []
 

@@ -16,11 +16,12 @@ from driftmap.engines.clustered.path.screening.stands import halted
 from driftmap.engines.clustered.path.store import BLOCK_STEPS, ReadLog, Store
 from driftmap.gaussian import motion, regular
 from driftmap.gaussian.gate import gate
-from driftmap.model.arrays import Bools, Floats
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import PosePrior
 
 _REACH = 2 * BLOCK_STEPS  # Poses.
 _MOST_FIXES = 64  # That are read back.
+_STEADY = 0.1  # Of its stated noise.
 
 
 def held_sightings(chain: Chain) -> Bools:
@@ -40,8 +41,20 @@ def held_sightings(chain: Chain) -> Bools:
     has_moved = np.square(now - was).sum(axis=1) > gate(chain.group.dim) * (noise + of_m + of_rad * levers)
     halts = np.append(0, halted(chain).cumsum())
     has_moved &= halts[chain.seen_from[rows]] == halts[chain.seen_from[firsts]]
-    held[rows] = np.isin(run[is_same], run[is_same][has_moved])
+    if has_moved.any() and _never_repeats(chain, poses, order):
+        held[rows] = np.isin(run[is_same], run[is_same][has_moved])
     return held
+
+
+def _never_repeats(chain: Chain, poses: Floats, order: Ints) -> bool:
+    """Whether its other sightings show noise, in fine digits. Or else the vehicle may be stuck."""
+    seen, (points, noise) = chain.sightings, chain.sighted(poses, order)
+    differs = (np.diff(chain.tracks[order]) == 0) & np.diff(seen.values[order], axis=0).any(axis=1)
+    if not differs.any():
+        return False
+    scatter = np.median((np.square(np.diff(points, axis=0)).sum(axis=1) / (2 * noise[1:]))[differs])
+    digit = np.diff(np.unique(seen.values[:, 0])).min(initial=np.inf) / np.median(seen.sigmas[:, 0])
+    return bool(scatter > _STEADY**2 and digit < scatter**0.5 / 4)
 
 
 def is_held_fix(store: Store, read_log: ReadLog, fix: PosePrior, known: Container[int]) -> bool:

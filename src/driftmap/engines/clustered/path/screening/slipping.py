@@ -29,6 +29,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 _HIDDEN_SIGMAS = 20.0  # Of a range: the way along which steps can be half wrong, and pass the wide gate.
 _FREE_M, _FREE_RAD = 0.9, 0.3  # The sigmas of all the rejected steps together.
 _UNDONE = 0.75  # Of the larger of two slips: the most that they leave, if one only undoes the other.
+_PACE_STEPS = 5
 
 
 class Slip(NamedTuple):
@@ -99,6 +100,7 @@ class Judged:
         """By step, in position and in heading: how far its end may be held back by a camera that was late.
 
         While a camera falls behind, wheels seem to spin. When it catches up, they seem to stick by as much.
+        But wheels that truly stick also show it in their own pace.
         """
         group, poses, stated = self.chain.group, judged.fit.poses, self.chain.steps.values
         errors, behind = (
@@ -107,9 +109,12 @@ class Judged:
         )
         runs = runs_in(self.is_rejected)
         totals = [errors[first:stop].sum(axis=0) for first, stop in runs]
-        for ((first, _), one), ((_, stop), other) in pairwise(zip(runs, totals, strict=True)):
+        for ((first, _), one), ((start, stop), other) in pairwise(zip(runs, totals, strict=True)):
             sizes = np.sqrt(np.add.reduceat(np.square([one, other]), [0, group.dim], axis=1)).max(axis=0)
-            if np.linalg.norm((one + other)[: group.dim]) < _UNDONE * sizes[0]:
+            pace = np.median(stated[max(start - _PACE_STEPS, 0) : start, : group.dim], axis=0)
+            unshown = other[: group.dim] + (stated[start:stop, : group.dim] - pace).sum(axis=0)
+            is_smooth = np.linalg.norm(unshown) > np.linalg.norm(other[: group.dim]) / 2
+            if is_smooth and np.linalg.norm((one + other)[: group.dim]) < _UNDONE * sizes[0]:
                 behind[first : stop - 1] = np.maximum(behind[first : stop - 1], sizes)
         return behind
 
