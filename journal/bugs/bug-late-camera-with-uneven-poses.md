@@ -20,6 +20,6 @@ The mean must now pass too, and the tester's 14 drives are as they were before t
 
 The audit's own estimate had the same fault, and called four of six right answers 2.5 to 2.8 times too wide. It now goes by the times too, in code of its own.
 
-**Cost.** Eight bytes a step in a robot's scratch files, and eight a measurement in the audit. A drive with keyframes still counts its lag in poses.
+**Cost.** Eight bytes a step in a robot's scratch files, and eight a measurement in the audit. If `t` changes its rate in mid-drive, as in a replay, the lag seems to change too: one such drive lost three true measurements and disputed a tag, and was still covered. A drive with keyframes still counts its lag in poses.
 
 **Tests.** `tests/verdicts/test_uneven_poses.py` and `tests/verdicts/test_fixes_and_uneven_poses.py`.

@@ -20,3 +20,5 @@ The first way failed because the fit takes up most of the slow noise. It still d
 **What is left.** This does little for the public logs. In three robots each of DLR, Victoria Park and MRCLAM, one fit showed it. Lone sightings, closures and tracks of under 16 sightings are not covered.
 
 **Test.** `test_error_bars_allow_for_noise_that_lasts_from_look_to_look`.
+
+**True steps that it has cost** were not reproduced. In 52 drives with correlations of 0.9 to 0.99, at 5 to 20 Hz, with plain and sharp cameras and with tags 6 or 12 m apart, none was lost. One disputed a sound tag.
