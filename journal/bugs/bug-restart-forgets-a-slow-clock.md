@@ -13,5 +13,6 @@ At first it dropped only a step that dated a measurement in the future. A tester
 
 `peer_age_s` stays too high until the robot measures again. Its peers could raise the time by its word, as they lower it. But a robot can't tell a clock that is put right from one that goes wrong,
 and a wrong step forward would then make old information look new, for good if the robot died. Too high an age is the safer error, so that was not built.
+For the same reason, a step back that is undone while the robot is down leaves ages too high. Both are the expected failures `test_a_parked_robots_peers`.
 
 **Test.** `test_a_restart_keeps_ages_true_after_a_slow_clock_is_put_right`.
