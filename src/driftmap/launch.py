@@ -22,6 +22,7 @@ from driftmap.fleet.auditing.verdict import take_part
 from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.folders.claim import Claim, Findings, Summons
+from driftmap.fleet.folders.inputs import has_fed
 from driftmap.fleet.folders.manifest import Manifest, finished_run, kept_source
 from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.machine import Assignment, Machine
@@ -77,12 +78,14 @@ def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -
     folder = RunFolder(out)
     plan, index = finished_run(folder)
     fleet_key, source = _fleet_key(plan, Site(out, index, fleet_key)), kept_source(folder)
+    if (manifest := Manifest(folder)).is_older and not has_fed(source, folder):
+        raise InputError(f"{source.name} is now read otherwise, so audit it with release {manifest.release}")
     job = Assignment(plan, index, source, Layout(plan, source.robots), folder, fleet_key)
     _raise_file_limit()
     with _stoppable(), folder.held():
         report = _audit(job, limits, progress)
-        if (manifest := Manifest(folder)).in_audit:
-            manifest.note_finish()
+        if manifest.in_audit:
+            Manifest(folder).note_finish()
         return report
 
 

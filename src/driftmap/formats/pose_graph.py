@@ -21,6 +21,8 @@ Kind = Literal["between", "prior", "position_prior", "position", "range_bearing"
 Matrices = Literal["information", "root_information", "covariance", "toro"]
 Sigma = Annotated[float, msgspec.Meta(ge=1e-9, le=1e9)]
 
+LoneEdges = Literal["odometry", "closure", "forward"] | None
+
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What a user can tell a reader where the file is ambiguous."""
@@ -29,7 +31,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     rotation_noise: Literal["vector", "quaternion"] | None = None
     sigma_m: Sigma | None = None  # These two stand in for matrices that are missing.
     sigma_rad: Sigma | None = None
-    lone_edges: Literal["odometry", "closure"] | None = None  # What the only edge between two paths is.
+    lone_edges: LoneEdges = None  # What the only edge between two paths is.
     sightings: Literal["trusted", "judged"] | None = None  # Unset, all are trusted but the contradicted.
     skip_tags: str = ""  # Separated by commas.
 
@@ -100,7 +102,7 @@ class PoseGraph:
     true_landmarks: dict[int, list[float]] = field(default_factory=dict)
     start_s: float = 0.0  # What the file's clock says at time 0.
     numbers_robots: bool = False  # Whether the keys come from `robot_key`.
-    lone_edges: Literal["odometry", "closure"] | None = None  # See `Options`.
+    lone_edges: LoneEdges = None  # See `Options`.
     sightings: Literal["trusted", "judged"] | None = "trusted"  # So, those that the reader marks.
     notes: Notes = field(default_factory=Notes)
 

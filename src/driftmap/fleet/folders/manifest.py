@@ -28,6 +28,7 @@ from driftmap.world import Shift
 
 # The settings that read a g2o file as releases before 0.5.0 did.
 _OLD_READING = {"rotation_noise": "vector", "sightings": "trusted", "lone_edges": "odometry"}
+_READING_OF_0_5 = "lone_edges", "forward"
 
 
 class RefilledError(InputError):
@@ -149,7 +150,7 @@ class Manifest:
                 source = whole(day.delayed(*by_s))
         if not (self.is_older and isinstance(today(source), DataSet)) or has_fed(source, self._folder):
             return source
-        unset = [pair for pair in _OLD_READING.items() if pair[0] not in plan.overrides]
+        unset = [pair for pair in (*_OLD_READING.items(), _READING_OF_0_5) if pair[0] not in plan.overrides]
         choices = (some for count in range(len(unset)) for some in itertools.combinations(unset, count + 1))
         with contextlib.suppress(InputError):  # Other formats have no such settings.
             for settings in map(dict, choices):
@@ -289,7 +290,8 @@ def kept_source(folder: RunFolder) -> Source:
             day_of(source).renaming(),
         )
     is_named = plan.input is not None and not Path(plan.input).is_relative_to(folder.input)
-    has_crew = set(run.crew) <= set(day.robots)  # Another crew's logs would contradict no disk.
+    crew, robots = set(run.crew), set(day.robots)
+    has_crew = crew <= robots or robots <= crew  # Another crew's logs would contradict no disk.
     if is_named and not isinstance(day, Shift) and not (has_crew and has_fed(source, folder)):
         raise RefilledError(f"{plan.input} no longer holds what the robots in {folder.path} were fed")
     return source
