@@ -13,6 +13,6 @@ A running maximum over the bands was thought through. It would widen a sound cam
 The tester's script now rejects nothing, and covers every place, on two seeds. The public bags give as many measurements as before, though none of them has tags.
 A vehicle that posts one sigma for such a camera itself still misleads the robot.
 
-**A tester broke the first fix.** One false look was alone in its band, and widened every sighting tenfold. Bands now hold at least 15 errors, and gross ones are left out.
+**A tester broke the first fix.** One false look was alone in its band, and widened every sighting tenfold. Bands now hold at least 15 errors, and gross ones are left out. That left short bags with one band, which fitted any growth, so they get one sigma.
 
 **Tests.** `test_each_sighting_has_the_noise_that_the_bag_shows_at_its_range` and `test_a_far_tags_scatter_costs_no_true_step`.

@@ -13,5 +13,6 @@ Leaps of under about 10 cm or 0.1 rad, and those that come several times in a fe
 
 **A tester broke the first fix twice.** It went by the mean interval, so one long silence gave a sound bag up to 61 breaks. Gaps now stay out of that mean.
 And a rare stale pose was followed by a leap. A move may now make up for what the last second fell short of, at the speed of the move beside it.
+A second try found breaks at a heading that was stale by itself, at a stale pose under braking, and at one wild message. Position and heading are now judged apart, and a wild message is dropped.
 
 **Test.** `test_odometry_that_is_set_to_any_pose_has_one_break_there`, and beside it `test_an_untidy_driver_or_a_hard_stop_is_no_leap`.

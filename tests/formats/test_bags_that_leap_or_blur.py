@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from driftmap.model.measurements import Sighting, Start
+from driftmap.model.measurements import Odometry, Sighting, Start
 from tests.formats.bag_writer import SPACE, Drive, Message, pose
 from tests.formats.test_bag_noise_and_detectors import read
 
@@ -28,7 +28,8 @@ def test_odometry_that_is_set_to_any_pose_has_one_break_there(seed, tmp_path):
 def test_one_wild_message_is_left_out(tmp_path):
     drive = Drive(0)
     moves = odometry(drive.times(20), lambda t: pose(90, 40) if 4 <= t < 4.05 else drive.at(t))
-    assert len(read(tmp_path / "bag", moves, Start)) == 2
+    log = read(tmp_path / "bag", moves, Start | Odometry)
+    assert sum(isinstance(x, Start) or abs(x.value[0]) > 1 for x in log) == 1
 
 
 @pytest.mark.parametrize("m_s", [0.5, 7.0])
@@ -104,3 +105,22 @@ def test_false_looks_widen_no_others(false_m, count, tmp_path):
         place *= false_m / np.linalg.norm(place) if number % 25 == 9 and number < 25 * count else 1
         messages.append(Message("/tf", t, "base_link", f"tag_{int(t // 6)}", pose(*place)))
     assert np.quantile([x.sigma[0] for x in read(tmp_path / "bag", messages, Sighting)], 0.9) < 0.03
+
+
+@pytest.mark.parametrize("part", ["position", "heading"])
+def test_nor_is_a_part_of_the_pose_that_is_stale_while_it_brakes_in_a_bend(part, tmp_path):
+    def at(t):
+        stale_s = 5 if 5 < t < 5.52 else t
+        angles = [(3 * x - np.clip(x - 4, 0, None) ** 2 / 2) / 6 for x in (t, stale_s)]
+        along, yaw = angles[::-1] if part == "position" else angles
+        return pose(6 * np.sin(along), 6 * (1 - np.cos(along)), yaw=yaw)
+
+    assert len(read(tmp_path / "bag", odometry(Drive(0, 7).times(20), at), Start)) == 1
+
+
+def test_a_few_looks_get_one_sigma(tmp_path):
+    rng, messages = np.random.default_rng(0), odometry(Drive(0, 10).times(20), pose)
+    for t in np.arange(0.5, 9, 0.5).tolist():
+        place = np.array([10 - t, 1, 0]) + rng.normal(0, 0.1, 3)
+        messages.append(Message("/tf", t, "base_link", "tag_1", pose(*place)))
+    assert len({x.sigma[0] for x in read(tmp_path / "bag", messages, Sighting)}) == 1

@@ -130,6 +130,8 @@ def _periods(rows: Floats) -> list[Period]:
 
 def _unbroken(rows: Floats, is_ever_sure: bool, settings: Settings, note: Note) -> list[Floats]:
     _require_one_publisher(rows)
+    leaps = _leaps(rows)
+    rows = np.delete(rows, 1 + np.flatnonzero(leaps[:-1] & leaps[1:]), axis=0)  # A wild one leaps back.
     is_lost = ~is_pose(rows) | _is_unsure(rows) & is_ever_sure
     gaps_s = np.diff(rows[:, TIME])
     is_gap = gaps_s > min(settings.longest_gap_s or longest_silence_s(rows[:, TIME]), CLOCK_JUMP_S)
@@ -165,22 +167,31 @@ def _leaps(rows: Floats) -> Bools:
     if len(at) < 3:
         return leaps
     times_s, poses = Track.of(rows)
-    gaps_s, turns = np.diff(times_s), SPACE.difference(poses[:-1], poses[1:])[:, 3:]
-    moves, usual_s = np.hstack([np.diff(poses[:, :3], axis=0), turns]), _usual_interval_s(times_s)
-    lengths = np.linalg.norm(moves, axis=1) + TINY
+    parts = np.diff(poses[:, :3], axis=0), SPACE.difference(poses[:-1], poses[1:])[:, 3:]
+    plain, unexplained = np.hypot(*(_surprises(times_s, moves) for moves in parts))
+    # The third largest, since one wild message makes two.
+    habits = rank_filter(plain, -3, max(int(_HABITS_S / _usual_interval_s(times_s)), 3), mode="constant")
+    braking_m = _HARDEST_BRAKING_M_S2 * np.diff(times_s) ** 2 / 2
+    leaps[at[:-1]] = unexplained - braking_m > _LEAP * (habits + _USUAL_DRIFT[0])
+    return leaps
+
+
+def _surprises(times_s: Floats, moves: Floats) -> Floats:
+    """How far each is from going on as a neighbour does: for its own interval, and for what it may owe."""
+    gaps_s, lengths = np.diff(times_s), np.linalg.norm(moves, axis=1) + TINY
     since, gone = times_s.searchsorted(times_s[:-1] - longest_silence_s(times_s)), lengths.cumsum() - lengths
-    surprises = np.full((2, len(moves)), np.inf)  # By its own interval, and with what it may make up for.
+    moved = np.maximum.accumulate(np.append(0, np.arange(1, len(moves)) * (lengths[:-1] > 1e3 * TINY)))
+    stale_s = times_s[:-1] - times_s[np.maximum(moved, since)]
+    surprises = np.full((2, len(moves)), np.inf)
     for own, beside in permutations([slice(1, None), slice(-1)]):
-        per_s = 1 / gaps_s[beside].clip(usual_s)
+        per_s = 1 / gaps_s[beside].clip(_usual_interval_s(times_s))
         owed = (times_s[1:] - times_s[since])[own] * per_s - (gone - gone[since])[own] / lengths[beside]
-        most = np.maximum.accumulate([gaps_s[own] * per_s, owed]).clip(1)
+        owed = np.maximum(owed, (gaps_s + 2 * stale_s)[own] * per_s)  # It may have braked meanwhile.
+        most = np.array([gaps_s[own] * per_s, owed]).clip(1)
         times = (np.vecdot(moves[own], moves[beside]) / lengths[beside] ** 2).clip(0)
         misses = np.linalg.norm(moves[own] - moves[beside] * np.minimum(times, most)[..., None], axis=-1)
         surprises[:, own] = np.minimum(surprises[:, own], misses)
-    # The third largest, since one wild message makes two.
-    habits = rank_filter(surprises[0], -3, max(int(_HABITS_S / usual_s), 3), mode="constant")
-    leaps[at[:-1]] = surprises[1] - _HARDEST_BRAKING_M_S2 * gaps_s**2 / 2 > _LEAP * (habits + _USUAL_DRIFT[0])
-    return leaps
+    return surprises
 
 
 def _resets(rows: Floats) -> Bools:

@@ -29,8 +29,8 @@ def growth_of(errors: Floats, ranges_m: Floats, least_m: float) -> Floats:
         band = slice(first, first := stop if stop + _FEWEST <= len(errors) else len(errors))
         powers = np.median(ranges_m[band]) ** np.array([4.0, 2.0, 0.0])
         rows.append([scatter_m(errors[band]) ** 2, np.sqrt(min(len(errors[band]), _AMPLE)), *powers])
-    if not rows:
-        return np.zeros(3)
+    if len(rows) < 2:
+        return np.array([0, 0, scatter_m(errors) ** 2])
     variances, weights, powers = np.split(np.array(rows), [1, 2], axis=1)
     fitted = np.full_like(variances, variances.max())
     for _ in range(5):  # Each band's figure is as unsure as it is large.
