@@ -57,16 +57,9 @@ def test_a_search_that_reaches_its_bound_on_passes_is_finished(monkeypatch):
     play(5).assert_same(finished)
 
 
-def test_and_so_is_one_that_reaches_its_bound_on_rivals(monkeypatch):
-    finished = play(6).snapshot(0)
-    monkeypatch.setattr(rivals, "MOST_LOST", 0)
-    play(6).assert_same(finished)
-
-
 @open_bug("it is settled with more to try", "a large real log has more rivals than any allowance could try")
-def test_nor_is_a_search_that_reaches_the_bound_of_a_large_log(monkeypatch):
-    monkeypatch.setattr(rivals, "LEAST_LOST", 0)
-    monkeypatch.setattr(rivals, "LOST_TESTS", 0)
+def test_nor_is_a_search_that_reaches_its_bound_on_rivals(monkeypatch):
+    monkeypatch.setattr(rivals, "MOST_LOST", 0)
     assert not play(6).settled, "it is settled with more to try"
 
 
