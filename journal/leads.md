@@ -37,7 +37,7 @@ None of these has been traced, and most were seen once or only read.
 - By reading, a bag with one corrected and one moved mount gets a single verdict. Stamps that jitter by 5 ms widen its odometry's noise 18 times.
 - With a robot's stop seen 0.3 s later, schedule 81386 of `second-lives` ends stalled over one closure. With throngs promoted whole, 130160 gave a `protection_m` of 0.095 mm for 0.313.
 - While its disk hangs, a robot's radio stops, yet its status lists its peers.
-- A late log that is added to a stopped further shift is refused as a repeat. `run.json`'s command for a shift in place would start another.
+- `run.json`'s command for a shift in place would start another.
 - Machines whose recordings differ only after 100 values, or only in links, may still join.
 - A spin among position fixes cost a true fix, at 8.4 sigma. A moved tag with a false step was 32 sigma off. Before slips were covered by solving, those were 2.8 and 16.
 - Swapped labels with a rough camera gave sigmas of 33 m. A spin whose sightings came 20 s late disputed three sound tags.
@@ -47,3 +47,8 @@ None of these has been traced, and most were seen once or only read.
 - Stuck wheels among hundreds of ranges take 3 to 5 s a solve.
 - A repeated step from a keyframe raised a conflict in four of nine drives. By reading, `Lateness.note` takes the wrong end of a backward step.
 - With one false partial survey, seed 35 of `half_surveyed` misses the truth by 6.1 sigma.
+- By reading, the audit does not notice that a retired robot's evidence is missing, and `export` does not say that a robot which it read from disk was stalled.
+- By reading, a waiting `/v1/pulse` may not wake when its robot starts anew after damage to the archive, and `Walls` takes an overpass in a flat plan for an open junction.
+- Odometry that was held for 1 s among tags left the mine's frame for good in five of nine drives, in virtual time. A late camera disputed sound tags in two of six.
+- Two sound odometries in 3D listed a conflict. Odometry that was stamped in batches gave 9 sigma in `/v1/nearby`. Each was run once.
+- An older script that replaces a disk once got no map from a robot for 450 s, on busy cores. It passed when it was run again, and may have lost its port.
