@@ -1,4 +1,4 @@
-# Wheels that spin make true readings pass for held ones
+# Wheels that spin made true readings pass for held ones
 
 **Found by** a tester, a model, with the unchanged programs. It came with [the fix for held readings](bug-held-fixes-and-steps.md).
 
@@ -8,6 +8,7 @@ A camera that works out positions from whole steps of range and bearing lost 44 
 **Cause.** Equal readings count as held if the steps carry them apart, and the wheels do not halt among them. Here the steps are false. Sightings must also show noise in fine digits, but such positions have those.
 The first different reading would tell the two apart: after a hang it jumps by what the wheels counted, and after a spin it does not.
 
-**Fix.** None yet.
+**Fix.** A run of equal sightings stays in if the next different one goes on from it. A fix is judged as it comes, so there the earlier fixes must show noise against the steps, in digits finer than a tenth of their sigma.
+Ten drives with such a camera lose no sighting, and those with rounded fixes are as they were. A receiver that holds a rounded or smooth fix is therefore not found.
 
 **Test.** `test_and_keeps_its_rounded_fixes`.

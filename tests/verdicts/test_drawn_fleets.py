@@ -4,8 +4,10 @@ from itertools import count
 
 import pytest
 
+from tests.open_bugs import open_bug
 from tests.verdicts.drawn.mistakes import KINDS
 from tests.verdicts.drawn.trial import Trial
+from tests.verdicts.told import MISSED
 
 FIRSTS = [pytest.param(first, id=kind) for first, kind in enumerate(KINDS)]
 
@@ -27,4 +29,11 @@ def test_a_drawn_fleet_covers_the_truth(first):
 @pytest.mark.parametrize("seed", [100605, 100630], ids=["late sightings", "a sharp camera"])
 def test_a_drawn_fleet_that_has_missed_the_truth(seed):
     failures = Trial(seed).run().failures
+    assert not failures, failures[0]
+
+
+@pytest.mark.long
+@open_bug(MISSED, "not traced")
+def test_a_spin_among_ranges_is_covered():
+    failures = Trial(310345).run().failures
     assert not failures, failures[0]

@@ -6,7 +6,7 @@ import pytest
 from tests.engines.clustered.fleet.table import Table
 from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise, go, stop
-from tests.verdicts.told import MISSED, REJECTED, TOO_WIDE, played
+from tests.verdicts.told import MISSED, TOO_WIDE, played
 
 UNSETTLED = "it never settles"
 
@@ -80,7 +80,7 @@ def bogged_among_fixes(seed, first_tag_m, stuck_s, spins):
     return mine, [mine.prior(0, pose, 0.1, 0.02) for pose in range(2, len(mine.poses[0]), 2)]
 
 
-@open_bug_with_control(REJECTED, "journal/bugs/bug-a-spin-passes-for-a-held-reading.md")
+@with_control
 def test_and_keeps_its_rounded_fixes(trigger):
     mine, fixes = bogged_among_fixes(1, -4, 6, spins=True)
     for fix in fixes if trigger else ():

@@ -6,7 +6,7 @@ Readings that were already equal at a halt may be true, and then it is the wheel
 """
 
 from collections.abc import Container
-from itertools import islice, takewhile
+from itertools import islice, takewhile, tee
 
 import numpy as np
 
@@ -42,7 +42,12 @@ def held_sightings(chain: Chain) -> Bools:
     halts = np.append(0, halted(chain).cumsum())
     has_moved &= halts[chain.seen_from[rows]] == halts[chain.seen_from[firsts]]
     if has_moved.any() and _never_repeats(chain, poses, order):
-        held[rows] = np.isin(run[is_same], run[is_same][has_moved])
+        # After a hang the tag is where the steps have it. After a spin it goes on from where it was held.
+        lasts = np.flatnonzero(is_same[:-1] & ~is_same[1:] & (np.diff(chain.tracks[order]) == 0))
+        starts = np.flatnonzero(~is_same)[run[lasts]]
+        first, last, fresh = (chain.sighted(poses, order[x])[0] for x in (starts, lasts, lasts + 1))
+        spun = run[lasts[np.linalg.norm(fresh - last, axis=1) < np.linalg.norm(fresh - first, axis=1)]]
+        held[rows] = np.isin(run[is_same], np.setdiff1d(run[is_same][has_moved], spun))
     return held
 
 
@@ -67,22 +72,36 @@ def is_held_fix(store: Store, read_log: ReadLog, fix: PosePrior, known: Containe
     start = max(last - _REACH, store.run_of(last)[0])
     blocks = store.blocks[store.block_of(start) : store.block_of(last) + 1]
     seqs = sorted((seq for block in blocks for seq in block.priors if seq < fix.seq), reverse=True)
-    earlier = (m for seq in seqs[:_MOST_FIXES] for m in read_log(seq, seq) if isinstance(m, PosePrior))
-    equal = takewhile(lambda m: m.value == fix.value, earlier)
+    priors = (m for seq in seqs[:_MOST_FIXES] for m in read_log(seq, seq) if isinstance(m, PosePrior))
+    earlier, recent = tee(priors)
+    equal = takewhile(lambda m: m.value == fix.value, recent)
     two = [*islice(equal, 2)]
     if len(two) == 2 and two[0].seq in known and two[0].pose != two[1].pose:  # Or else that is just a copy.
         return True
     run = [fix, *two, *equal]
     first = max(store.number_from(min(m.pose for m in run)), start)
-    if first == last or len(run) > min(len(seqs), _MOST_FIXES):  # No other value came before.
-        return False
-    if halted(store.chain(max(first - 2, start), last)).any():
+    if first == last or halted(store.chain(max(first - 2, start), last)).any():
         return False
     chain, dim = store.chain(first, last), store.group.dim
     off_m = np.linalg.norm(motion.reckon(chain.steps.values)[-1, :dim])
     way_m = np.linalg.norm(chain.steps.values[:, :dim], axis=1).sum()
     noise = np.square(regular.inverse(noise_roots([fix], store.group.dof))[0, :dim]).sum()
-    return bool(off_m > way_m / 2 and off_m**2 > gate(dim) * (noise + _drifts(chain)[0][-1]))
+    if not (off_m > way_m / 2 and off_m**2 > gate(dim) * (noise + _drifts(chain)[0][-1])):
+        return False
+    live = [*islice(earlier, len(run) - 2, None)]  # From the run's first back.
+    return _are_noisy(store.chain(start, last), live, (noise / dim) ** 0.5)
+
+
+def _are_noisy(chain: Chain, fixes: list[PosePrior], sigma_m: float) -> bool:
+    """Whether those on it show noise, in fine digits. Or else the vehicle may be stuck."""
+    if len(fixes := [m for m in fixes if m.pose in chain.poses]) < 2:
+        return False
+    dim, places = chain.group.dim, chain.poses.searchsorted([m.pose for m in fixes])
+    both = np.array([m.value[:dim] for m in fixes]), motion.reckon(chain.steps.values)[places, :dim]
+    stated_m, driven_m = np.linalg.norm(np.diff(both, axis=1), axis=2)
+    units = both[0] / 10 ** np.floor(np.log10(_STEADY * sigma_m) + 0.01)
+    is_round = np.median(np.abs(units - units.round()).max(axis=1)) < 1e-4
+    return bool(np.median(np.abs(stated_m - driven_m)) > _STEADY * sigma_m and not is_round)
 
 
 def _drifts(chain: Chain) -> Floats:
