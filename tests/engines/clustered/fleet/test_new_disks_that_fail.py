@@ -1,10 +1,14 @@
 """Robot 0 starts a new drive on a backup, and the fleet has little that says where that drive began."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from driftmap.virtual.aims import new_drives
 from driftmap.virtual.trial import Trial
-from tests.engines.clustered.fleet.test_new_disks import Swap, drive, later, new_id_is_unused  # noqa: F401
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_mishaps import closure
+from tests.engines.clustered.fleet.test_new_disks import KINDS, NEW_ID, Swap, drive, later, new_id_is_unused  # noqa: F401
 from tests.virtual.test_search import require_no_violation
 
 
@@ -61,16 +65,9 @@ def test_the_first_drive_keeps_its_prior_though_the_outcast_replaced_the_conditi
     require_no_violation(new_drives(7311))
 
 
-@pytest.mark.parametrize(
-    "seed", [7523, *(pytest.param(x, marks=pytest.mark.long) for x in (7521, 7528, 7533))]
-)
-def test_what_an_outcast_shared_of_its_backup_stays_in_the_map(seed):
-    require_no_violation(new_drives(seed))
-
-
-def test_so_do_the_closures_of_that_backup_for_good():
-    violation = Trial(new_drives(7516), "clustered").run().violation
-    assert not violation or violation.check == "shrinks", violation
+@pytest.mark.long
+def test_what_an_outcast_shared_of_its_backup_stays_in_the_map():
+    require_no_violation(new_drives(7523))
 
 
 @pytest.mark.long
@@ -102,3 +99,39 @@ def test_a_new_drive_that_won_by_a_wrong_clock_while_it_was_off_yields_once_it_m
 
 def test_a_peer_is_right_just_after_the_rename():
     assert Trial(new_drives(70022), "clustered").run().violation is None
+
+
+@pytest.mark.parametrize("seed", [11, *(pytest.param(x, marks=pytest.mark.long) for x in range(11))])
+@pytest.mark.parametrize("kind", KINDS)
+def test_what_an_outcast_shared_of_its_backup_costs_the_first_drive_no_closure(kind, seed):
+    """The two lives pin the backup's path at other poses, for robot 1 and for a stranger."""
+
+    def closures(poses):
+        return [replace(closure(x, 0, x, [0.0, 0.0, 0.0], t=10.0), trusted=True) for x in sorted(poses)]
+
+    poses = np.random.default_rng(seed).choice(np.arange(20, 190), 6, replace=False).tolist()
+    first = drive(400, 1, **KINDS[kind])
+    table = Table({0: first, 1: drive(200, 2), 2: drive(200, 3), NEW_ID: []}, seed=seed)
+    table.run_until(18.0)
+    disk = table.backup(0)
+    table.partition([0, 1])
+    table.give(1, closures(poses[:3]))
+    before = {x: ranges for x, ranges in table.rest().included(1).items() if x != 2}
+    assert before[1] == [[0, len(table.logs[1]) - 1]]
+    table.restore(0, disk)
+    kept = table.acknowledged[0] + 1
+    table.heal()
+    table.partition([0, 2])
+    table.logs[0] = renumbered(
+        [*first[:kept], *later(drive(200, 5, 30.0, **KINDS[kind]), table.now_s + 4, 1000)]
+    )
+    table.hosts[0].feed.rewind(table.acknowledged[0])
+    table.restart(0)
+    table.give(2, closures(poses[3:]))
+    table.rest().heal()
+    for _ in range(2):
+        table.run_for(20.0)
+        for robot in 1, 2:
+            assert table.status(robot).engine["outcasts"]
+            assert {x: table.included(robot)[x] for x in before} == before
+        table.reboot(1)

@@ -5,14 +5,14 @@ from msgspec.structs import replace
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure
 from tests.engines.clustered.fleet.test_new_disks import drive, later
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 
 
 def trusted(peer_pose):
     return replace(closure(peer_pose, 0, peer_pose, [0.0, 0.0, 0.0]), trusted=True)
 
 
-@open_bug_with_control("closures are lost", "journal/bugs/bug-outcasts-pin-displaces-the-first-drives.md")
+@with_control
 def test_an_outcasts_pin_costs_the_first_drive_no_closure(trigger):
     first = drive(400, 1)
     kept = [m for m in first if m.t < 10.0]
