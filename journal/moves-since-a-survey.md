@@ -22,6 +22,7 @@ These are fresh fleets, from seed 300100. The second run was stopped after 98.
 | of 20 with no move: a miss, a dispute or a rejection | 0 | 0 |
 
 Among 75 small fleets from seed 300000, with no mistake, a moved tag, a false survey or a wrong scale, none failed. The cut fired in one, which had a moved tag, and the cover in six, which had a wrong tag size or a false survey. Slower fleets were stopped at 15 s of CPU, and not judged.
+Of 110 light fleets in the plane with mistakes of every kind, from seed 301000, two failed, as they did before: a late camera left 6.4 sigma (301351), and a noisy one stalled the search (301352).
 
 **What it costs.** A piece whose best cut scores over 14 takes one more fit, and a cut leaves a raw piece. About one sound surveyed tag in 5,000 should get a sigma of a few centimetres.
 
