@@ -7,12 +7,15 @@ In 7516 and 7530 closures on it were lost for good even so, since the life that 
 
 **Cause.** Evidence fell with its author, whatever it rested on.
 
-**Fix.** Each outcast has a last seq up to which its log is that of a standing ancestor. A record or term that has and needs nothing beyond that keeps counting, and peers keep the ends of such closures.
-Of 42 schedules from 7500, 6 now fail, and none loses anything for good.
+**A fix that was undone.** In [the patch](../inherited-evidence.patch), a record or term that has and needs nothing beyond the log that its author inherited keeps counting. Then 6 of 42 schedules from 7500 failed,
+and none lost anything for good. But an outcast's telling now competed with the first drive's, and its owner can never restate anything. Within half an hour a tester, a model, had lost [closures](bug-outcasts-pin-displaces-the-first-drives.md),
+and 119 and 704 of the first drive's measurements for good. That is worse than the bug.
 
-**A second bug.** Seed 7530 then showed a robot that sent other records than its twin. A mapper that was made after the verdict, in the replay of a start, never got the spared records. It now does.
+Letting an outcast's conditionals give way cured only the closures. What I would try next is to choose without the outcast's items, and to add them only if nothing leaves.
 
-**Left.** In 7516 and 7530 the robot that ignores its log lacks the backup's unshared end until the rename. In 7506 and 7525 closures to the contested id leave the map. In 7539, 18 measurements at the backup's very end do, which I did not trace.
+**A second bug, which stays fixed.** With the patch, seed 7530 showed a robot that sent other records than its twin. A mapper that was made after the verdict, in the replay of a start, never got the spared records. No test shows that without the patch.
+
+**Open.** Peers lack the backup's end until the rename, and so does the robot that ignores its log. Closures to the contested id can leave the map meanwhile.
 In 7519 a robot says "settled" while a closure in the backup waits for a robot that is stalled.
 
-**Test.** `test_what_an_outcast_shared_of_its_backup_stays_in_the_map` and the next.
+**Test.** `test_what_an_outcast_shared_of_its_backup_stays_in_the_map` and the next two.
