@@ -1,11 +1,14 @@
 """Two false surveys among a few that each give one axis, with no prior."""
 
-from tests.open_bugs import open_bug_with_control
+import numpy as np
+import pytest
+
+from tests.open_bugs import open_bug, with_control
 from tests.verdicts.mines import UNMEASURED, Mine, cruise
 from tests.verdicts.told import MISSED, played
 
 
-@open_bug_with_control(MISSED, "journal/bugs/bug-two-false-partial-surveys.md")
+@with_control
 def test_two_false_partial_surveys_are_rejected_or_covered(trigger):
     mine = Mine(134, 60, bend=0.01).hang_tags(6)
     mine.drive(0, [cruise(20, 3)], hz=4, prior=False)
@@ -13,3 +16,28 @@ def test_two_false_partial_surveys_are_rejected_or_covered(trigger):
         survey = mine.survey(tag, off_m=off_m * trigger)
         survey["value"][free], survey["sigma"][free] = 0.0, UNMEASURED
     played(mine).require_covered()
+
+
+def drawn(seed):
+    """Four to seven surveys, of which up to two are false."""
+    mine, rng = Mine(seed, 60, bend=[0.01, 0.04][seed % 2]).hang_tags(6), np.random.default_rng([seed, 3])
+    mine.drive(0, [cruise(20, 3)], hz=4, prior=False)
+    count = rng.integers(4, 8)
+    for number, tag in enumerate(rng.permutation(len(mine.tags))[:count].tolist()):
+        survey = mine.survey(tag, off_m=rng.choice([-8, 8]) * (number < seed % 3))
+        free = (number + seed // 3) % 2
+        survey["value"][free], survey["sigma"][free] = 0.0, UNMEASURED
+    return mine
+
+
+OPEN = {
+    32: "one mistake explains four surveys as well as two do",
+    26: "a tag is 149 sigma off, for no known reason",
+}
+
+
+@pytest.mark.parametrize(
+    "seed", [17, 38, 62, *(pytest.param(seed, marks=open_bug(MISSED, why)) for seed, why in OPEN.items())]
+)
+def test_and_so_are_two_among_a_few(seed):
+    played(drawn(seed)).require_covered()
