@@ -20,4 +20,7 @@ No fix had seen the seeds 200000 to 200139. One had not finished at f97173c0, so
 
 So wrong answers have become rare, but slow fleets commoner, and those may hide more. Two of the newly slow ones were tried at b786befa, before [the tests of lone sightings](lone-sightings.md), and took 55 s and over 60 there.
 
+No fix had seen the seeds 310300 to 310379 either. At 8e62f80e their ellipses held 96.8% of places, two missed the truth, by 8.3 and 9.0 sigma, and two took over 60 s. Those four fail likewise at 0f49ca9e, where the other fleets were not run.
+A fifth did not settle, and passes since a longer contest of rivals was undone.
+
 **A wrong guess.** We expected 3 s a fleet, and the first run gave nothing in five minutes. A fleet takes about 10 to 20 s, since keyframes and ranges stay raw. So 3,000 seeds need some 12 core-hours.

@@ -34,6 +34,7 @@ def test_a_drawn_fleet_that_has_missed_the_truth(seed):
 
 @pytest.mark.long
 @open_bug(MISSED, "not traced")
-def test_a_spin_among_ranges_is_covered():
-    failures = Trial(310345).run().failures
+@pytest.mark.parametrize("seed", [310345, 310369], ids=["a spin among ranges", "noisy steps and rare looks"])
+def test_a_drawn_fleet_that_still_misses_the_truth(seed):
+    failures = Trial(seed).run().failures
     assert not failures, failures[0]
