@@ -30,7 +30,7 @@ None of these has been traced, and most were seen once or only read.
 - Seed 400 of `new-drives` looks like a false alarm: just after a start, the status says that the robot listens, and not that it ignores its log.
 - Evidence may leave a belief if its holder is killed [just as a sum is absorbed](bugs/bug-kill-before-a-former-is-noted.md), or if the owner restarted between two conditionals. Sixty runs of the detector with four restarts of owners each did not show the second.
 - The quick pose does not cover an abrupt spin with no tag in view.
-- Seed 4007 of `used-ids` leaves a closure with the wrong one of two vehicles. Seed 7401 of `new-drives` says "settled" beside a lost drive's prior, whose path was never shared.
+- In seed 4121 of `used-ids` a restart moves a pose by 0.58 mm. Seed 4007 of `used-ids` leaves a closure with the wrong one of two vehicles. Seed 7401 of `new-drives` says "settled" beside a lost drive's prior, whose path was never shared.
 - A larger fleet with a wrong tag size may use up the searches' allowance, and stall. One robot in six took 45% of it.
 - In three recorded runs with true data, a status listed a conflict with no rival for some seconds. Each time it named a robot that stopped or reversed in that run.
 - After a restart in a fleet with closures and a lost disk, a robot was four times still `catching_up` when the tester stopped waiting, 10 to 20 s later. The cores were busy.

@@ -16,6 +16,7 @@ Letting an outcast's conditionals give way cured only the closures. What I would
 **A second bug, which stays fixed.** With the patch, seed 7530 showed a robot that sent other records than its twin. A mapper that was made after the verdict, in the replay of a start, never got the spared records. No test shows that without the patch.
 
 **Open.** Peers lack the backup's end until the rename, and so does the robot that ignores its log. Closures to the contested id can leave the map meanwhile.
+In 7530 three closures still stay out for good, and 13 of the 40 schedules fail.
 In 7519 a robot says "settled" while a closure in the backup waits for a robot that is stalled.
 
-**Test.** `test_what_an_outcast_shared_of_its_backup_stays_in_the_map` and the next two.
+**Test.** `test_what_an_outcast_shared_of_its_backup_stays_in_the_map` and the next three.

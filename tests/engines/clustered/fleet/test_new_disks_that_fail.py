@@ -71,6 +71,11 @@ def test_what_an_outcast_shared_of_its_backup_stays_in_the_map():
 
 
 @pytest.mark.long
+def test_so_do_that_backups_closures_after_the_rename():
+    require_no_violation(new_drives(7530))
+
+
+@pytest.mark.long
 def test_a_robot_that_ignores_its_log_keeps_the_part_that_stands():
     require_no_violation(new_drives(7516))
 
