@@ -139,7 +139,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [One clock for a fast shift](shift-clock.md)
 - [Compiling for the first run](first-run.md)
 - [Where the settle time goes](settling.md)
-- [Where the settle time goes with sums](settling-at-400.md)
+- [Where the settle time goes with sums](settling-at-400.md), and [why the main job settled late](bugs/bug-the-main-job-settles-late.md)
 - [Running at full size](full-size.md)
 - [What grows with the shift](long-shift.md)
 - [What the fixes of release 0.5 cost at size](cost-of-the-fixes.md)

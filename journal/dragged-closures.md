@@ -14,7 +14,7 @@ I first read it as a matter of *late* pins. But the rule that promotes a closure
 
 **What was built.** After a solve at rest, `closures/drags.py` compares each pin with where the tags and the closures alone would put it, and spreads the difference to the ends near it.
 It keeps a new drag only if a peer would move by 2.5 mm or 0.25 mrad, because every robot must then solve again. The pins of promoted closures that have ends are passed over,
-since their pull is in the cavities already. So the main job looks at little more than each robot's first pose.
+since their pull is in the cavities already. So the main job looks at little more than each robot's first pose. A robot now [also looks during the shift](bugs/bug-the-main-job-settles-late.md).
 
 | late evidence | worst heading before, mrad | after | rounds, of both robots |
 | --- | --- | --- | --- |

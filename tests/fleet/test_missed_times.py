@@ -32,6 +32,12 @@ def require_in_time(out, cores, *arguments):
         raise LateError(held[4].detail)
 
 
+@late("32 cores leave each of 400 robots 2.4 s of CPU in which to settle")
+def test_the_main_job_settles_in_time(tmp_path):
+    arguments = "benchmarks.full_size", "run", "underfold", "--seed", 39418, "--set", "duration_s=600"
+    require_in_time(tmp_path / "run", 32, *arguments)
+
+
 @pytest.mark.parametrize(
     ("case", "seed"),
     [
