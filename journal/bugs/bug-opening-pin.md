@@ -24,8 +24,8 @@ At 20 poses a second in 2D that is the first. At 3 poses a second, or if measure
 Of 52 first pieces in 14 frozen schedules, three had more than that, and all three were of the usual length. So the bug needed no pause, only few tags at the start. Each such drive now costs a raw step and two conditionals.
 At first that step began the chain above: at 5 poses a second the next nine pieces each left one too, and a rejoin took 7.5 kB in place of 4.7. So the pin after that one step has the same limit as the first.
 In schedule 5173 the step, left for a turn of 0.9 mrad, brought back the [low protection level](bug-level-a-little-low.md), which is open.
-So the limit is 1 mrad where no pause has ended the piece. That is a weaker fix, and it was chosen so that this schedule would pass, not by any derivation.
-After later changes the schedule passes at 0.5 mrad too, but there was no time to run the other frozen schedules with that. The gap is open, and `test_no_first_pin_stands` shows it.
+For a while the limit was 1 mrad where no pause had ended the piece. It had no derivation, and was chosen so that this schedule would pass, so a checker refused it.
+The limit is now 0.5 mrad for every drive, as `test_no_first_pin_stands` checks. The schedule passes by its timing, and the low level is still open.
 A smaller turn still goes unstated, and would show on a lever of some tens of metres. None of 20 fresh runs of the detector showed it.
 
 **Tests.** The trials `bare` and `halting-gaps-5` of `test_ended_contacts.py`. `halting-gaps-13` is of the first pose.

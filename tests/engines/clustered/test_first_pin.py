@@ -1,11 +1,9 @@
 """A drive's first pin must wait for its new conditional wherever later path can turn it by 0.5 mrad."""
 
 from driftmap.engines.clustered.path import pins
-from tests.open_bugs import open_bug
 from tests.virtual.test_search import KNOWN, Trial
 
 
-@open_bug("a pin stands", "an unbroken drive is allowed 1 mrad: see journal/bugs/bug-opening-pin.md")
 def test_no_first_pin_stands_that_later_path_can_turn_by_half_a_milliradian(monkeypatch):
     made, turns = pins.conditional, [0.0]
 
