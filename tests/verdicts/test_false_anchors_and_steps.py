@@ -262,3 +262,11 @@ def test_a_lift_with_nothing_known_beyond_is_within_the_protection_level(trigger
     for tag in 0, 1, 3:
         mine.survey(tag)
     require_last_pose_protected(mine, 0)
+
+
+def test_long_wheels_among_true_fixes_are_no_run_and_excuse_no_more_width():
+    mine = Mine(1, 60).hang_tags()
+    mine.drive(0, [go(60, 1)], Camera(every=2), Wheels(scale=1.02), hz=5)
+    for pose in range(5, 200, 2):
+        mine.prior(0, pose, 0.03, 0.02)
+    assert "inflates" in converged(played(mine).table, 3.5).detail

@@ -41,6 +41,7 @@ def _sway_of_the_worst_m(priors: Factors, solution: Solution) -> float:
             np.add.at(force, priors.b[:end], loads[:end, :, axis])
             moved[..., axis] = solution.triangle.solve(force)[priors.b]
     most, sway_m = chdtri(dim, _FALSE_ALARM) * max(solution.fit, 1.0), 0.0
+    most = max(most, solution.explained)  # Biased sensors shift a run of true priors too.
     for a, b in combinations(range(len(ends)), 2):
         if 1 < ends[b] - ends[a] <= count / 2:
             run, moved = slice(ends[a], ends[b]), moves[b] - moves[a]
