@@ -34,7 +34,18 @@ def test_a_drawn_fleet_that_has_missed_the_truth(seed):
 
 @pytest.mark.long
 @open_bug(MISSED, "not traced")
-@pytest.mark.parametrize("seed", [310345, 310369], ids=["a spin among ranges", "noisy steps and rare looks"])
+@pytest.mark.parametrize(
+    "seed",
+    [310345, 310369, 301351],
+    ids=["a spin among ranges", "noisy steps and rare looks", "a late camera"],
+)
 def test_a_drawn_fleet_that_still_misses_the_truth(seed):
     failures = Trial(seed).run().failures
+    assert not failures, failures[0]
+
+
+@pytest.mark.long
+@open_bug("it does not settle", "not traced")
+def test_a_drawn_fleet_with_a_noisy_camera_settles():
+    failures = Trial(301352).run().failures
     assert not failures, failures[0]
