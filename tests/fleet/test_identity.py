@@ -103,6 +103,7 @@ def test_a_left_over_machine_that_wakes_up_is_not_heard(machines, tmp_path):
     old = waiting(machines, tmp_path, "--patience", 3, fleet="old")
     with client(machines, 1) as robot:
         robot.post(LOG)
+    eventually(lambda: len(read_json(tmp_path / "old1" / "run.json")["machines"]) == 3)  # They have met.
     old[1].send_signal(signal.SIGSTOP)  # Its robot and relay go on.
     kill(old[0], machines, 0)
     kill(old[2], machines, 2)
