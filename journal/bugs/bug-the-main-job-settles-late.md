@@ -48,4 +48,23 @@ A drag that arises in the last few minutes still costs a round at rest, which sh
 **Wrong guesses.** Two calibrations in a solve looked like a camera's false alarm, but no robot had published one. We also expected needless rounds of closures after the stop.
 A trace of 400 real robots, at 0.135 of real speed on four cores for a 45 s shift, showed none: nearly all letters had ended within 9 s, each robot solved once, and all had settled after about 18 s.
 
+## What is still open
+
+The same seed was cut to 240 s, which gives other routes, and run alternately on 32 idle cores with `--settle 40`. **Five of the six runs broke promise 4, and the fixes made no clear difference.**
+The other four promises held in all. The second commit also has that day's other fixes.
+
+| commit | settled, s | floor, s | CPU in the last minute, ms a robot-s | CPU after the stop, s a robot | waited for the host's cores, s |
+| --- | --- | --- | --- | --- | --- |
+| 0f49ca9e | 33.1 | 24.3 | 56.7 | 2.04 | 28 |
+| b3415554 | 31.4 | 25.0 | 53.3 | 1.89 | 8 |
+| 0f49ca9e | 31.7 | 23.5 | 53.4 | 1.96 | 9 |
+| b3415554 | 33.0 | 25.3 | 57.2 | 2.37 | 15 |
+| 0f49ca9e | 31.6 | 24.3 | 53.9 | 1.91 | 3 |
+| b3415554 | 29.8 | 23.4 | 62.0 | 2.18 | 25 |
+
+These runs miss for a third reason: what is sent after the stop needs 23 to 25 s of the tightest cut, against 13.6 s in the run above. That leaves too little for the last solves and snapshots.
+We did not find out which bytes those are. The old commit took only 2 s of CPU after the stop, so it probably met neither of the two causes here.
+
+The 600 s run that showed the bug has not been repeated with the fixes. Nor do we know all of why its CPU rose from 46 to 66 ms a robot-second: the dearer solves account for about 5 ms by our estimate.
+
 **Tests.** `test_unstated_noise.py` counts the vectors that are solved for, and `test_a_drag_from_early_in_the_shift_costs_no_round_at_rest` counts rounds.

@@ -32,7 +32,7 @@ def require_in_time(out, cores, *arguments):
         raise LateError(held[4].detail)
 
 
-@late("32 cores leave each of 400 robots 2.4 s of CPU in which to settle")
+@late("the tightest cut can need 25 s, and then 400 robots solve on 32 cores")
 def test_the_main_job_settles_in_time(tmp_path):
     arguments = "benchmarks.full_size", "run", "underfold", "--seed", 39418, "--set", "duration_s=600"
     require_in_time(tmp_path / "run", 32, *arguments)
