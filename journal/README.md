@@ -193,6 +193,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A check of the tighter judges](check-of-the-tighter-judges.md)
 - [A check of the changed verdicts, tests and judges](check-of-changed-verdicts.md)
 - [A check of the tests, judges and promises that changed after e5714dc](check-of-changed-times.md)
+- [A check of the tests, judges and promises that changed after cdca4f3](check-of-the-last-changes.md)
 
 ## Designs that have been replaced
 
