@@ -43,7 +43,9 @@ I ran 24 of them on the source of 0f49ca9e, to see whether a fix had broken them
 | `test_a_pose_that_is_stale_in_a_fast_bend` | A needless break costs less than the sightings that were made up across a leap |
 | `test_the_audit_allows_for_two_placings`, seed 104 | The old answer passed the audit by rejecting all six surveys. The new one rejects one true survey, in a listed conflict, and covers the truth. But `run` now fails there |
 
-Schedule 8700153 has a mark for another violation than before. With the check of ages left out, 0f49ca9e has that violation too.
+Schedule 8700153 has a mark for another violation than before. With the check of ages left out, 0f49ca9e has that violation too. The drawn fleets 301351 and 301352, which were marked last, fail there in the same way.
+
+A third new bug is in the known issues with **no test**: a late camera can dispute a sound tag if a log's `t` changes its rate.
 
 Of 40 `new-drives` schedules, [12 failed at first and 13 fail now](bugs/bug-backups-end-falls-with-an-outcast.md). I did not find out which is the thirteenth.
 
@@ -58,6 +60,7 @@ Of 40 `new-drives` schedules, [12 failed at first and 13 fail now](bugs/bug-back
 | a short stop leaves `protection_m` bounded | Freezes are tested more widely. A sound stop at one pose a second, which cdca4f3 held to a bounded level, is no longer tested. The known issues say that coarse braking gives null |
 | `test_before_that_each_says_that_it_cannot` now runs without a trail | Accepted: with one, the robots can tell |
 | `test_ports_stay_free` opens 600 sockets for 800 | A little weaker. It is no fault test, and needed nearly all the open files that a process usually gets |
+| `test_a_left_over_machine_that_wakes_up` waits until its old fleet has met | Accepted. In the failed run's folders, the stopped machine has the new machine's name for place 0, and the third has none. The faults and assertions stand. A machine that never met its own fleet can still join another, which this test no longer meets |
 | `moments` writes the engine's notes; a host that stayed dead is revived; marks removed; cases added | As strict or stricter |
 | the promises and the API | None is weaker than at cdca4f3. The promise about a slow disk is stronger, and its breach is a known issue with a test |
 
@@ -66,4 +69,4 @@ Every other known issue that left the README has a test that lost its mark or is
 ## Timing
 
 Six new tests of the default suite use real processes, threads or pipes, or damage real files: three of output that finds no room, and those of a held write, a waiting query and damaged notes.
-Each gave its expected result three times on busy cores. By reading, none needs the machine to be fast. I did not run the whole suite.
+Each gave its expected result three times on busy cores. By reading, none needs the machine to be fast. I did not run the whole suite, or the test of the left-over machine.
