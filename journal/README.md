@@ -147,6 +147,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Containing a failure of the engine](containing-failures.md)
 - [`/v1/pose` is quick only where that is known to be safe](quick-only-where-safe.md)
 - [What the fixes of release 0.6 cost at size](cost-of-release-0-6.md)
+- [Results of earlier releases](earlier-results.md)
 
 ## Inputs, exports and the page
 

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.test_calibration import converged
+from tests.open_bugs import open_bug_with_control
 from tests.verdicts.mines import Camera, Mine, go, stop
-from tests.verdicts.told import MISSED, played
+from tests.verdicts.told import DISPUTED, MISSED, played
 
 HZ = 50
 
@@ -73,3 +74,14 @@ def test_stamps_that_stall_and_burst_change_nothing(lag_poses, stall_s, every_s)
     assert lag_poses or not (told.lost() or told.status.conflicts)
     told.require_covered()
     assert (verdict := converged(told.table)).held, verdict.detail
+
+
+@pytest.mark.long
+@open_bug_with_control(DISPUTED, "a lag is one time for a whole drive")
+@pytest.mark.parametrize("seed", [14, 17])
+def test_a_replay_that_changes_its_rate_disputes_no_tag(seed, trigger):
+    mine = Mine(seed, 50).hang_tags(6)
+    mine.drive(0, [go(15, 2), stop(1), go(15, 3), stop(1), go(15, 2)], Camera(lag_poses=2), hz=10)
+    for each in mine.measurements[0]:
+        each["t"] += max(each["t"] - 15, 0) / 2 * trigger
+    played(mine).require_undisputed()
