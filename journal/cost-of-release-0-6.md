@@ -89,3 +89,21 @@ Seed 52741 ran alternately, with 200 robots for 60 s on 32 idle cores. All six r
 | bd4bd4a1 | 9.6, 9.2, 8.6 | 43.6, 40.8, 40.1 | 7.22, 7.19, 7.23 | 56, 56, 56 |
 
 The main job ran once more with seed 39418, for 10 minutes and on another machine. It settled in about 50 s. In each two minutes, robots took 48, 46, 55, 59 and 66 ms a robot-second, so a whole shift would probably fill the cores again.
+
+## The release as it ended
+
+`underfold` with seed 73306, 200 robots, 60 s and `--settle 20` ran alternately on 32 idle cores. All six runs kept all five promises.
+
+| commit | settled, s | floor, s | CPU of the median robot, s | peak memory p50, MB |
+| --- | --- | --- | --- | --- |
+| 85dd155d | 8.6 | 3.9 | 3.1 | 47 |
+| 3f8b433b | 7.4 | 4.0 | 3.0 | 54 |
+| 85dd155d | 8.4 | 3.9 | 3.2 | 47 |
+| 3f8b433b | 8.8 | 4.0 | 3.1 | 55 |
+| 85dd155d | 8.2 | 4.0 | 3.0 | 47 |
+| 3f8b433b | 8.7 | 3.8 | 3.3 | 54 |
+
+Only memory differs by more than the runs do. The median link carried 13.4 to 14.0 kB before, and 14.0 to 14.4 kB after.
+
+The main job then ran once in full, at ed17f9cc with the fresh seed 95127, and kept all five promises. It settled in 29.9 s, where what was sent needed 14.7 s. That is too close to count on.
+The seed that took 49 s was not run again at its length, so we can't say how much of the gain is due to [its two fixes](bugs/bug-the-main-job-settles-late.md).
