@@ -9,9 +9,6 @@ from tests.engines.clustered.fleet.table import Table, logs_in
 from tests.formats.bag_writer import Drive, write_bag
 from tests.formats.test_bag_forms import is_tag
 from tests.formats.test_trust import NOISE, items, steps
-from tests.open_bugs import open_bug
-
-NOT_YET_SURE = open_bug("a pose is", "a lag is covered only once the robot is sure of it")
 
 
 class StopAndGo(Drive):
@@ -19,9 +16,7 @@ class StopAndGo(Drive):
         return super().at((t - 3 * np.sin(t / 3)) / 2)
 
 
-@pytest.mark.parametrize(
-    "late_s", [0.0, pytest.param(0.1, marks=NOT_YET_SURE), 0.3, pytest.param(0.8, marks=pytest.mark.long)]
-)
+@pytest.mark.parametrize("late_s", [0.0, 0.1, 0.3, pytest.param(0.8, marks=pytest.mark.long)])
 def test_a_robot_covers_a_bags_tags_that_are_stamped_late(late_s, tmp_path):
     drive, rng = StopAndGo(0, seconds=66), np.random.default_rng(0)
     drive.tags = {k: np.array([2.5 * k, 2.3 * (-1) ** k, 1]) for k in range(20)}

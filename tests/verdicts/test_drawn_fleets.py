@@ -26,7 +26,11 @@ def test_a_drawn_fleet_covers_the_truth(first):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", [100605, 100630], ids=["late sightings", "a sharp camera"])
+@pytest.mark.parametrize(
+    "seed",
+    [100605, 100630, 310369],
+    ids=["late sightings", "a sharp camera", "noisy steps after a quiet drive"],
+)
 def test_a_drawn_fleet_that_has_missed_the_truth(seed):
     failures = Trial(seed).run().failures
     assert not failures, failures[0]
@@ -36,8 +40,8 @@ def test_a_drawn_fleet_that_has_missed_the_truth(seed):
 @open_bug(MISSED, "not traced")
 @pytest.mark.parametrize(
     "seed",
-    [310345, 310369, 301351],
-    ids=["a spin among ranges", "noisy steps and rare looks", "a late camera"],
+    [310345, 301351],
+    ids=["a spin among ranges", "a late camera"],
 )
 def test_a_drawn_fleet_that_still_misses_the_truth(seed):
     failures = Trial(seed).run().failures
