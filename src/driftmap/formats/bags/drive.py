@@ -1,5 +1,6 @@
 """One robot's drive, from its bag: the path by odometry, and each sighting in the odometry's frame."""
 
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from itertools import product
 
@@ -7,7 +8,8 @@ import numpy as np
 from scipy.spatial.transform import Rotation
 
 from driftmap.formats.bags.frames import Body
-from driftmap.formats.bags.messages import TIME, Contents
+from driftmap.formats.bags.messages import TIME, Contents, Stream
+from driftmap.formats.bags.named_tags import named_tags
 from driftmap.formats.bags.namespaces import of_one_robot
 from driftmap.formats.bags.odometry import Stretch, find_odometry, stretches_of
 from driftmap.formats.bags.settings import SPACE, Note, Settings
@@ -20,6 +22,8 @@ from driftmap.formats.bags.sightings import (
     require_true_stamps,
     sightings_of,
 )
+from driftmap.formats.bags.stillness import require_true_mounts
+from driftmap.formats.bags.tracks import require_rotations
 from driftmap.formats.bags.variances import growth_of, is_variance
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
@@ -145,9 +149,15 @@ def _body_of(contents: Contents, base: str, fixed: str, settings: Settings) -> B
 def drive_of(contents: Contents, settings: Settings, note: Note) -> Drive:
     contents = of_one_robot(contents)
     fixed, base, odometry = find_odometry(contents, settings, note)
+    require_rotations(odometry, "the odometry")
     stretches = stretches_of(odometry, settings, note)
     body = _body_of(contents, base, fixed, settings)
-    detections = own_detections(contents.detections, body, note)
+
+    def place(detections: Mapping[Stream, Floats]) -> Iterator[Seen]:
+        return sightings_of(detections, body, stretches, settings, lambda _: None)
+
+    named = named_tags(contents, body, settings, place, note)
+    detections = own_detections(contents.detections, body, note) | named
     sightings = [*sightings_of(detections, body, stretches, settings, note)]
     for frame, mounts in body.changed(contents.mounts).items():
         as_moved = [
@@ -155,9 +165,8 @@ def drive_of(contents: Contents, settings: Settings, note: Note) -> Drive:
         ]
         if _has_moved(sightings, as_moved, frame):
             body, sightings = moved, as_moved
-    require_true_stamps(
-        detections, stretches, lambda x: sightings_of(x, body, stretches, settings, lambda _: None)
-    )
+    require_true_stamps(detections, stretches, place)
+    require_true_mounts([seen for seen in sightings if seen.stream.parent != body.odom], stretches)
     require_one_numbering(sightings, detections, stretches)
     sightings = each_once(sightings, body)
     if detections and not sightings:
@@ -165,7 +174,7 @@ def drive_of(contents: Contents, settings: Settings, note: Note) -> Drive:
             "no detection has a position while there is odometry. A camera that is not calibrated gives "
             "every tag at (0, 0, 0); set tags=none to read the odometry alone"
         )
-    if not contents.detections and settings.tags != "none":
+    if not (contents.detections or named) and settings.tags != "none":
         if settings.tags:
             children = ", ".join(sorted({stream.child for stream in contents.transforms})) or "none"
             advice = rf"Set tags=none, or tag_frames to a pattern like dock_(\d+) for: {children}"

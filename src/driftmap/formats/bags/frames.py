@@ -7,7 +7,7 @@ import numpy as np
 
 from driftmap.formats.bags.messages import ORDER, POSE, TIME, Row, Stream
 from driftmap.formats.bags.settings import SPACE
-from driftmap.formats.bags.tracks import Track, is_pose
+from driftmap.formats.bags.tracks import Track, is_pose, require_rotations
 from driftmap.model.arrays import Floats
 
 _FIXED_IN_THE_WORLD = "odom", "map", "world", "earth"  # By convention.
@@ -98,6 +98,7 @@ class Body:
         poses, line = np.tile(SPACE.identity(), (len(seen), 1)), self._ancestry(frame)
         for name in line[: line.index(top)]:
             rows = self._remounts.get(name, self._rows[name])
+            require_rotations(rows, f"the transform to {name}")
             if self._moves(name):
                 own = Track.of(on_the_clock(rows)).at(seen[:, TIME])
             else:

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from driftmap.formats.bags.settings import Settings
+from driftmap.formats.bags.settings import Settings, number_of
 from driftmap.formats.bags.variances import of_a_position, of_speeds
 from driftmap.model.errors import InputError
 
@@ -90,10 +90,10 @@ class _Reader:
         if topic.endswith("tf_static"):
             self.contents.transforms[stream] = [row]
             self.contents.mounts[stream].append(row)
-        elif not (tag and (tag[1] or "").isdecimal()):
+        elif not (tag and tag[1]):
             self.contents.transforms[stream].append(row)
         elif topic in self.contents.tag_topics or not self._settings.tags:
-            self.contents.detections[stream._replace(tags=(int(tag[1]),))].append(row)
+            self.contents.detections[stream._replace(tags=(number_of(tag[1]),))].append(row)
 
     def _times(self, arrival: Row, header: Any) -> Row:
         stamp_s = header.stamp.sec + header.stamp.nanosec / 1e9

@@ -1,6 +1,7 @@
 """What a user can say about bags."""
 
 import re
+import zlib
 from collections.abc import Callable, Mapping
 from typing import Annotated, Literal
 
@@ -16,6 +17,13 @@ SPACE = GROUPS[3]
 TAG_WORDS = "tag|marker|fiducial|aruco"
 
 Note = Callable[[str], None]  # Tells the user what was assumed, and which setting would change it.
+
+_FIRST_NAMED = 10**10  # Above any detector's own numbers.
+
+
+def number_of(name: str) -> int:
+    """Of a tag. A name has the same one in every bag, with or without a robot's namespace before it."""
+    return int(name) if name.isdecimal() else _FIRST_NAMED + zlib.crc32(name.rpartition("/")[2].encode())
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -40,7 +48,9 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         try:
             settings = msgspec.convert(dict(overrides), cls, strict=False)
             if re.compile(settings.tag_frames).groups != 1:
-                raise InputError(r"tag_frames needs one group, for the tag's number, as in tag36h11:(\d+)")
+                raise InputError(
+                    r"tag_frames needs one group, for the tag's number or name, as in tag36h11:(\d+)"
+                )
         except msgspec.ValidationError as error:
             raise InputError(f"{error}; a bag's settings are {', '.join(cls.__struct_fields__)}") from None
         except re.error as error:

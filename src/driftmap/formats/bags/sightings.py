@@ -31,6 +31,10 @@ class Seen(NamedTuple):
     rows: Floats
     points: Floats
     from_base: Floats  # The same points, in the frame that the odometry moves.
+    mounts: Floats  # The sensor's poses in that frame.
+
+    def only(self, looks: Bools) -> "Seen":
+        return Seen(self.stream, self.stretch, *(column[looks] for column in self[2:]))
 
     @property
     def variances(self) -> Floats:
@@ -75,7 +79,7 @@ def sightings_of(
             if stream.parent == body.odom and not body.hangs_in_odom:
                 mount = SPACE.inverse(path.at(times_s))
             elif stream.parent in offsets:
-                mount = offsets[stream.parent]
+                mount = np.tile(offsets[stream.parent], (len(seen), 1))
             else:
                 mount = body.pose(stream.parent, seen, period.among)
             from_base = SPACE.from_local(mount, seen[:, POSITION])
@@ -95,7 +99,7 @@ def sightings_of(
                     "a detection that repeats the last one digit for digit is no new picture, and is left out"
                 )
             if (is_kept := is_known & ~is_stale).any():
-                yield Seen(stream, number, seen[is_kept], points[is_kept], from_base[is_kept])
+                yield Seen(stream, number, seen, points, from_base, mount).only(is_kept)
 
 
 def _sent_again(detections: Mapping[Stream, Floats], like: Stream, began_s: float) -> list[float]:
@@ -141,13 +145,13 @@ def require_one_numbering(
 def each_once(sightings: Iterable[Seen], body: Body) -> list[Seen]:
     """Without those that are also stated in another frame: on another topic, or higher up the same mount."""
     kept: dict[tuple[int, ...], list[Seen]] = defaultdict(list)
-    for stream, stretch, rows, points, from_base in sightings:
-        is_new = np.ones(len(rows), dtype=np.bool_)
+    for seen in sightings:
+        stream, is_new = seen.stream, np.ones(len(seen.rows), dtype=np.bool_)
         for other in kept[stream.tags]:
             if other.stream.topic != stream.topic or body.are_in_line(other.stream.parent, stream.parent):
-                is_new &= ~_are_copies(rows, from_base, other.rows, other.from_base)
+                is_new &= ~_are_copies(seen.rows, seen.from_base, other.rows, other.from_base)
         if is_new.any():
-            kept[stream.tags].append(Seen(stream, stretch, rows[is_new], points[is_new], from_base[is_new]))
+            kept[stream.tags].append(seen.only(is_new))
     return [seen for some in kept.values() for seen in some]
 
 

@@ -7,13 +7,28 @@ import numpy as np
 from driftmap.formats.bags.messages import POSE, TIME
 from driftmap.formats.bags.settings import SPACE
 from driftmap.model.arrays import Bools, Floats
+from driftmap.model.errors import InputError
 
 _SHORTEST_GAP_S, _SHORTEST_GAP_PERIODS = 1.0, 5  # A silence is a gap if it is longer than both.
+_UNIT_SLACK = 0.011  # A quaternion with two decimals is no further from unit length.
+_MOST_STRAYS = 2
 
 
 def is_pose(rows: Floats) -> Bools:
     """A driver that has no pose gives NaN, or a quaternion of zeros."""
     return np.asarray(np.isfinite(rows[:, POSE]).all(axis=1) & rows[:, POSE][:, 3:].any(axis=1))
+
+
+def require_rotations(rows: Floats, what: str) -> None:
+    """Scaled to unit length, a quaternion that was filled in wrongly is some other rotation."""
+    turns = rows[is_pose(rows), POSE][:, 3:]
+    misses = np.abs(np.linalg.norm(turns, axis=1) - 1)
+    if np.count_nonzero(misses > _UNIT_SLACK) > min(_MOST_STRAYS, len(turns) // 2):
+        x, y, z, w = turns[misses.argmax()]
+        raise InputError(
+            f"{what} has quaternions that are no rotations, such as x={x:.3g} y={y:.3g} z={z:.3g} w={w:.3g}. "
+            "Its publisher must give them unit length: a heading h is z=sin(h/2), w=cos(h/2)"
+        )
 
 
 def by_time(rows: Floats) -> Floats:
