@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from pyproj import CRS
 
-from driftmap.formats.gis import Projection
+from driftmap.formats.gis import Feature, Projection
 from driftmap.formats.recording import about
 from driftmap.model.errors import InputError
 from driftmap.world import Shift
@@ -135,3 +135,15 @@ def test_a_crs_counts_wherever_a_drawing_has_it(tmp_path, holder):
     assert len(read("OGC:CRS84", "EPSG:4326").lines) == 2
     with pytest.raises(InputError, match="several coordinate systems"):
         read("EPSG:2232", "EPSG:2231")
+
+
+def test_one_datum_shift_serves_a_map_that_lies_across_two_shifts_areas(tmp_path):
+    projection = Projection(Grid("EPSG:24879"), "EPSG:32719")
+    line = np.column_stack([np.full(401, 400_000.0), np.arange(7_122_000.0, 7_126_001, 10)])  # Across 26° S.
+    [note] = projection.caveats(line)
+    moved = np.vstack([projection(part) for part in np.array_split(line, 7)])
+    assert np.linalg.norm(np.diff(moved, axis=0), axis=1) == pytest.approx(10, abs=0.001)
+
+    projection.write("LineString", [Feature(line, {})], tmp_path / "line.json")
+    accuracy_m = json.loads((tmp_path / "line.json").read_text())["datum_shift"]["accuracy_m"]
+    assert accuracy_m > 3 and f"datum shift to WGS 84 / UTM zone 19S is good to {accuracy_m:g} m" in note

@@ -87,7 +87,8 @@ def sweep(
         summaries = sweeping.summarise(samples)
         parts = [sweeping.table(summaries)]
         if seed is None:
-            parts.append(sweeping.failures(plan, summaries))
+            notes = dict.fromkeys(note for each in samples if each.report for note in each.report.notes)
+            parts += ["\n".join(f"note: {note}" for note in notes), sweeping.failures(plan, summaries)]
         else:
             parts += [
                 f"{s.case.label}, seed {seed}\n{table(s.report) if s.report else s.trace}" for s in samples

@@ -94,6 +94,8 @@ class _Export:
         frames = Counter(chain(landmarks.frames, *(each.poses.frames for each in trajectories.values())))
         self._frame = MINE_FRAME if MINE_FRAME in frames or not frames else frames.most_common(1)[0][0]
         self._in_mine = Projection(self._about.grid, crs)
+        if self._about.tunnels:  # The portal chooses the datum shift, so that a mine's exports all agree.
+            self._in_mine(np.array(self._about.tunnels[0][:1]))
         self.projection = self._in_mine if self._frame == MINE_FRAME else Projection(None)
         self.notes: list[str] = []
         self.keys = [key for key in map(self._key_of, landmarks.ids.tolist()) if key is not None]
@@ -122,10 +124,13 @@ class _Export:
         spread_names = [f"cov_{axes[row]}{axes[column]}" for row, column in zip(rows, columns, strict=True)]
         more_names = [] if self.projection.is_identity else self.projection.axis_names
         drawn, disputed = self.projection(landmarks.means), set(landmarks.disputed.tolist())
+        shift = (
+            {"datum_shift_accuracy_m": self.projection.shift_accuracy_m} if self.projection.is_rough else {}
+        )
         points, rings = [], []
         with (folder / "landmarks.csv").open("w", encoding="utf-8", newline="") as file:
             table = csv.writer(file)
-            table.writerow(["id", "frame", *axes, *spread_names, "disputed", *more_names])
+            table.writerow(["id", "frame", *axes, *spread_names, "disputed", *more_names, *shift])
             for i, (ring, major_m, minor_m) in enumerate(ellipses(landmarks.means, landmarks.covariances)):
                 if (key := self._key_of(int(landmarks.ids[i]))) is None:
                     continue
@@ -136,7 +141,9 @@ class _Export:
                 )
                 spread, is_placed = landmarks.covariances[i, rows, columns].tolist(), frame == self._frame
                 more = [value if is_placed else "" for value in drawn[i, : len(more_names)].tolist()]
-                table.writerow([key, frame, *mean.tolist(), *spread, str(is_disputed).lower(), *more])
+                table.writerow(
+                    [key, frame, *mean.tolist(), *spread, str(is_disputed).lower(), *more, *shift.values()]
+                )
                 named = {"id": self._in_json(key), "frame": frame, "disputed": is_disputed}
                 properties = named | dict(zip(spread_names, spread, strict=True))
                 points.append(Feature(mean[None] if is_placed else None, properties))

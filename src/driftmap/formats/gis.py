@@ -10,13 +10,22 @@ import numpy as np
 
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
-from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named, datum_height_m, height_m, transformed
+from driftmap.world.grid import (
+    LONGITUDE_LATITUDE,
+    Grid,
+    Way,
+    crs_named,
+    datum_height_m,
+    height_m,
+    local_crs,
+    transformed,
+)
 
 if TYPE_CHECKING:
     from pyproj import CRS
 
-# GeoJSON without a `crs` is longitude and latitude, so plain metres need one too.
-LOCAL_CRS = 'LOCAL_CS["Mine grid",UNIT["metre",1],AXIS["Easting",EAST],AXIS["Northing",NORTH]]'
+LOCAL_CRS = local_crs()
+ROUGH_SHIFT_M = 1.0  # PROJ rates even today's national datums so against WGS 84.
 ELLIPSE_SIGMAS = np.sqrt(-2 * np.log(1 - 0.95))  # Holds 95% of a 2D Gaussian.
 ELLIPSE_CORNERS = 36
 
@@ -27,7 +36,10 @@ class Feature(NamedTuple):
 
 
 class Projection:
-    """From the robots' metres to the input's coordinate system, or to the one that is asked for."""
+    """From the robots' metres to the input's coordinate system, or to the one that is asked for.
+
+    One datum shift serves every layer. It is the best at the first point that the projection is given.
+    """
 
     def __init__(self, grid: Grid | None, asked: str | None = None) -> None:
         if grid is None and asked is not None:
@@ -42,6 +54,7 @@ class Projection:
         self.is_local = grid is None
         self.is_identity = grid is None or (grid.is_identity and self._name == grid.crs)
         self._crs = None if grid is None else crs_named(self._name)
+        self._way: Way | None = None
 
     @property
     def title(self) -> str:
@@ -54,17 +67,33 @@ class Projection:
             return False
         return is_ballpark(crs_named(self._grid.crs), self._crs)
 
+    @property
+    def shift_accuracy_m(self) -> float | None:
+        """Of the datum shift, once a point has chosen it. It is 0 with none, and None if PROJ can't say."""
+        return self._way.accuracy_m if self._way else 0.0
+
+    @property
+    def is_rough(self) -> bool:
+        return (self.shift_accuracy_m or 0.0) > ROUGH_SHIFT_M
+
     def caveats(self, points: Floats) -> list[str]:
         """Why those points may not land where a surveyor would put them."""
         if self._grid is None or self._crs is None or self._name == self._grid.crs or not len(points):
             return []
         source, found = crs_named(self._grid.crs), []
+        self(points[:1])
+        off = f"{self.shift_accuracy_m:g} m" if self.shift_accuracy_m else "metres"
         if self.lacks_datum_shift:
             found.append(f"no datum shift to {self.title} is known, so the map may be 100 m off or more")
         elif grids := _missing_grids(source, self._crs, self._grid.from_metres(points[:1])):
             found.append(
-                f"the best datum shift to {self.title} needs {' and '.join(grids)}, so the map may be metres "
+                f"the best datum shift to {self.title} needs {' and '.join(grids)}, so the map may be {off} "
                 f"off; get it with `pyproj sync --file {grids[0]}`, and export again"
+            )
+        elif self.is_rough:
+            found.append(
+                f"the datum shift to {self.title} is good to {off}, so the whole map may be that far off, "
+                "beyond its error bars"
             )
         own, other = _height_datum(source), _height_datum(self._crs)
         if points.shape[1] == 3 and own and other and own != other:
@@ -82,7 +111,9 @@ class Projection:
         drawn = self._grid.from_metres(points)
         if self._name == self._grid.crs:
             return drawn
-        moved = transformed(source := crs_named(self._grid.crs), self._crs, drawn)
+        source = crs_named(self._grid.crs)
+        self._way = self._way or Way(source, self._crs, drawn[0])
+        moved = self._way(drawn)
         above_datum_m = moved[:, 2:] * height_m(source) - datum_height_m(source)
         moved[:, 2:] = (above_datum_m + datum_height_m(self._crs)) / height_m(self._crs)
         return moved
@@ -115,9 +146,10 @@ class Projection:
             )
             for points, properties in features
         ]
-        path.write_bytes(
-            msgspec.json.encode({"type": "FeatureCollection", **self._header(), "features": encoded})
-        )
+        header = self._header()
+        if self._way and self.shift_accuracy_m != 0:
+            header["datum_shift"] = {"name": self._way.name, "accuracy_m": self.shift_accuracy_m}
+        path.write_bytes(msgspec.json.encode({"type": "FeatureCollection", **header, "features": encoded}))
 
     def _header(self) -> dict[str, object]:
         """RFC 7946 has no `crs` member, and allows only longitude and latitude on WGS 84."""

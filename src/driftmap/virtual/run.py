@@ -95,6 +95,7 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         traffic=_traffic(counts),
         traffic_series=[(at_s, sum(sent.values())) for at_s, sent in counts],
         channel_use=channel_use,
+        notes=getattr(source, "notes", ()),
         stations=stations_of(source),
     )
 

@@ -16,9 +16,10 @@ from scipy.spatial import KDTree
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError, json_flaw
 from driftmap.world.datum_shifts import Sheet
-from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named
+from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named, local_crs
 from driftmap.world.layout import Tunnel
 from driftmap.world.legs import SAMPLE_M, SNAP_M, chained, ends_of, sampled, with_heights
+from driftmap.world.scenario import Units
 
 LEVELS_APART_M = (
     5.0  # In 2D, lines that meet in plan are on different levels if their heights differ by more.
@@ -26,12 +27,18 @@ LEVELS_APART_M = (
 FLAT = 0.01  # What then stays of that scaled height: enough to tell two junctions apart, and no slope.
 ROUND_M = 4 * SNAP_M  # A line that is back at a spot after so long has gone round something.
 LONGEST_M = 2e6
+FURTHEST_M = 1e8  # From a grid's origin.
+WIDEST_M, LONGEST_LEG_M = 5e4, 5e3  # No mine is wider, or runs straight for longer between most vertices.
+_SAY_UNITS = "are its units metres? If it has no crs, name them in mine.units, or in `units` of Walls.read"
 YES, NO = ("true", "t", "yes", "y", "1", "1.0"), ("false", "f", "no", "n", "0", "0.0", "none", "")
 
 Found = TypeVar("Found")
 _UNREADABLE = OSError, EOFError, zlib.error, ValueError, RecursionError
 _Width = Annotated[float, msgspec.Meta(gt=0, le=100)]
-Position = Annotated[list[Annotated[float, msgspec.Meta(ge=-1e8, le=1e8)]], msgspec.Meta(min_length=2)]
+Position = Annotated[
+    list[Annotated[float, msgspec.Meta(ge=-1e3 * FURTHEST_M, le=1e3 * FURTHEST_M)]],
+    msgspec.Meta(min_length=2),
+]
 
 
 class _Crs(msgspec.Struct):
@@ -77,20 +84,27 @@ class _Lines(NamedTuple):
 
 
 def read_drawing(
-    path: Path, dimension: int, join_crossings: bool, plain: bool = False, onto: Sheet | None = None
+    path: Path,
+    dimension: int,
+    join_crossings: bool,
+    plain: bool = False,
+    onto: Sheet | None = None,
+    units: Units | None = None,
 ) -> Drawing:
     """Read `plain`, legs stay apart, no line meets itself, a depth is a height, and a missing one is 0.
 
     `onto` has the grid of the map, if there is one already. Otherwise the drawing chooses its own.
     """
     try:
-        drawing = _read(path, dimension, join_crossings, plain, onto)
+        drawing = _read(path, dimension, join_crossings, plain, onto, units)
     except _UNREADABLE as error:
         raise InputError(f"mine.centre_lines: {path}: {error}") from None
     return drawing._replace(notes=[f"{path}: {note}" for note in drawing.notes])
 
 
-def read_widths(path: Path, width_m: float | None) -> tuple[list[Floats], list[float], Grid | None]:
+def read_widths(
+    path: Path, width_m: float | None, units: Units | None
+) -> tuple[list[Floats], list[float], Grid | None]:
     """Each line as it was drawn; its feature's `width_m`, or else that one; and the grid of their metres."""
 
     def widths_in(feature: _Node) -> Iterator[float]:
@@ -106,20 +120,20 @@ def read_widths(path: Path, width_m: float | None) -> tuple[list[Floats], list[f
                 raise InputError(f"width_m is {width!r}; write a number of metres, up to 100") from None
 
     try:
-        lines, grid, *_ = _lines_of(root := _root_of(path), 3, plain=False)
-        if not (length_m := sum(line.chainage_m[-1] for line in lines)) <= LONGEST_M:
-            raise InputError(f"it has {length_m:g} m of tunnel; are its units metres?")
+        lines, grid, *_ = _lines_of(root := _root_of(path), 3, False, None, units)
         return [line.points for line in lines], [width for _, width in _numbered(root, widths_in)], grid
     except _UNREADABLE as error:
         raise InputError(f"{path}: {error}") from None
 
 
-def _read(path: Path, dimension: int, join_crossings: bool, plain: bool, onto: Sheet | None) -> Drawing:
+def _read(
+    path: Path, dimension: int, join_crossings: bool, plain: bool, onto: Sheet | None, units: Units | None
+) -> Drawing:
     root = _root_of(path)
-    lines, grid, notes, to_metres = _lines_of(root, dimension, plain, onto)
+    lines, grid, notes, to_metres = _lines_of(root, dimension, plain, onto, units)
     length_m = sum(line.chainage_m[-1] for line in lines)
-    if not SNAP_M < length_m <= LONGEST_M:
-        raise InputError(f"it has {length_m:g} m of tunnel; are its units metres?")
+    if not length_m > SNAP_M:
+        raise InputError(f"it has {length_m:g} m of tunnel; {_SAY_UNITS}")
     in_space, lines = lines, _scaled(lines, dimension == 3)
     network = _network(lines, join_crossings, plain)
     if dimension == 2 and not plain and np.ptp(np.concatenate([each.points[:, 2] for each in in_space])):
@@ -173,18 +187,23 @@ def _radios_of(root: _Node, to_metres: Callable[[Floats], Floats]) -> list[tuple
     ]
 
 
-def _lines_of(root: _Node, dimension: int, plain: bool, onto: Sheet | None = None) -> _Lines:
+def _lines_of(root: _Node, dimension: int, plain: bool, onto: Sheet | None, units: Units | None) -> _Lines:
     found = list(_numbered(root, _lines_in))
     drawn, features = [line for _, line in found], [number for number, line in found for _ in line.points]
     if not drawn:
         raise InputError("it has no LineString")
     points = np.concatenate([line.points for line in drawn])
     missing, points = np.isnan(points[:, 2]), np.nan_to_num(points)
-    grid, notes = _grid_of(_crs_of(root), points, dimension == 3 and not plain)
+    if (crs := _crs_of(root)) and units not in (None, "m"):
+        raise InputError(f"its crs gives its units, so leave out the units {units}")
+    grid, notes = _grid_of(
+        crs if units in (None, "m") else local_crs(units), points, dimension == 3 and not plain
+    )
     to_metres: Callable[[Floats], Floats] = np.asarray if grid is None else grid.to_metres
     if grid and onto and onto.grid.can_take(grid):
         grid, to_metres = onto.grid, onto.placing(points, grid)
-    points = to_metres(points)
+    if np.abs(points := to_metres(points)).max() > FURTHEST_M:
+        raise InputError(f"a coordinate is over {FURTHEST_M:g} m; {_SAY_UNITS}")
     points[missing & (not plain), 2] = np.nan
     if dimension == 3 and missing.any() and not missing.all():
         notes.append(
@@ -193,7 +212,18 @@ def _lines_of(root: _Node, dimension: int, plain: bool, onto: Sheet | None = Non
         )
     pieces = np.split(points, np.cumsum([len(line.points) for line in drawn])[:-1])
     lines = [Tunnel(piece, line.haulage) for piece, line in zip(pieces, drawn, strict=True)]
-    return _Lines(with_heights(lines), grid, notes, to_metres)
+    lines = with_heights(lines)
+    _require_a_mines_size(lines, is_stated=bool(grid or units))
+    return _Lines(lines, grid, notes, to_metres)
+
+
+def _require_a_mines_size(lines: list[Tunnel], is_stated: bool) -> None:
+    """A drawing program's millimetres lose their unit on the way to GeoJSON."""
+    legs_m = np.concatenate([np.diff(line.chainage_m) for line in lines])
+    width_m = np.ptp(np.vstack([line.points for line in lines]), axis=0).max()
+    is_vast = width_m > WIDEST_M or np.median(legs_m) > LONGEST_LEG_M
+    if not legs_m.sum() <= LONGEST_M or (is_vast and not is_stated):
+        raise InputError(f"it has {legs_m.sum():g} m of tunnel; {_SAY_UNITS}")
 
 
 def _scaled(lines: list[Tunnel], of_heights: float) -> list[Tunnel]:
@@ -210,7 +240,7 @@ def _network(legs: list[Tunnel], join_crossings: bool, plain: bool) -> _Network:
     if join_crossings:
         junctions, crossings = np.concatenate([junctions, crossings]), crossings[:0]
     if not (tunnels := _joined(lines, samples, junctions)):
-        raise InputError(f"no line is longer than {SNAP_M:g} m; are its units metres?")
+        raise InputError(f"no line is longer than {SNAP_M:g} m; {_SAY_UNITS}")
     spots, numbers = np.unique(ends_of(tunnels), axis=0, return_inverse=True)
     a, b = numbers.reshape(-1, 2).T
     count, parts = connected_components(

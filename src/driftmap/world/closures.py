@@ -56,7 +56,10 @@ class ClosurePlanner:
         scattered = max(0.0, events - len(self._burst_s) * scenario.rates.burst_size)
         per_pose = scattered / robot_s / self._hz
         self._try_count = max(TRIES_PER_WINDOW, int(4 * LARGEST_BOOST * per_pose * self.window_poses))
-        self._quota_per_pose = self._quota_for(per_pose)
+        self._quota_per_pose, met_per_pose = self._quota_for(per_pose)
+        self.asked = round(events / events_per_closure)
+        # About so many of them find no place where a peer has been.
+        self.unmade = round((per_pose - met_per_pose) * robot_s * self._hz / events_per_closure)
 
     def window_bounds(self, robot: int) -> Ints:
         """Each window's first pose, then the pose count. Staggered, so that robots don't all plan at once."""
@@ -118,16 +121,20 @@ class ClosurePlanner:
         peer_pose, passed = self._peer_pose_at(visit, along_m, pose)
         return pose, routes.robot[visit], peer_pose, event, passed & (routes.robot[visit] != robot)
 
-    def _quota_for(self, mean_per_pose: float) -> float:
-        """A robot that breaks new ground can't close, so the rest close more and the fleet keeps its rate."""
+    def _quota_for(self, mean_per_pose: float) -> tuple[float, float]:
+        """A robot that breaks new ground can't close, so the rest close more and the fleet keeps its rate.
+
+        Returns the quota for each pose, and the mean rate that it reaches.
+        """
         robots, size = self._scenario.robots, min(self.window_poses, self.pose_count)
         rng, samples = self._chance.generator("quota"), min(SAMPLED_WINDOWS, 16 * robots)
         firsts = np.linspace(0, self.pose_count - size, samples).astype(np.int64)[:, None]
         robot = rng.permutation(samples)[:, None] % robots
         matches = self._tries(robot, firsts, np.array(size), self._chance)[-1].sum(axis=1)
         quotas = mean_per_pose * size * np.linspace(1, LARGEST_BOOST, 100)
-        return float(
-            np.interp(mean_per_pose * size, np.minimum.outer(quotas, matches).mean(axis=1), quotas) / size
+        made = np.minimum.outer(quotas, matches).mean(axis=1)
+        return float(np.interp(mean_per_pose * size, made, quotas) / size), min(
+            made[-1] / size, mean_per_pose
         )
 
     def _peer_pose_at(self, leg: Ints, along_m: Floats, pose: Ints) -> tuple[Ints, Bools]:

@@ -1,5 +1,7 @@
 """How the metres that robots work in relate to the coordinates of a user's drawing."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -13,6 +15,21 @@ if TYPE_CHECKING:  # pyproj takes a tenth of a second to import, and most inputs
 
 LONGITUDE_LATITUDE = "OGC:CRS84"
 TRUE_SCALE = 0.002  # UTM and national grids are this close to distances on the ground; Web Mercator is not.
+_UNITS = {
+    "m": ("metre", 1),
+    "cm": ("centimetre", 0.01),
+    "mm": ("millimetre", 0.001),
+    "ft": ("foot", 0.3048),
+    "in": ("inch", 0.0254),
+}
+
+
+def local_crs(units: str = "m") -> str:
+    """A mine's own grid. GeoJSON without a `crs` is longitude and latitude, so plain metres need one too."""
+    if units not in _UNITS:
+        raise InputError(f"units are one of {', '.join(_UNITS)}, not {units!r}")
+    name, metres = _UNITS[units]
+    return f'LOCAL_CS["Mine grid",UNIT["{name}",{metres}],AXIS["Easting",EAST],AXIS["Northing",NORTH]]'
 
 
 def crs_named(name: str) -> "CRS":
@@ -48,17 +65,52 @@ def datum_height_m(crs: "CRS") -> float:
     return float(Transformer.from_crs(national, heights).transform(0.0, 0.0, 0.0)[2]) * height_m(crs)
 
 
-def transformed(source: "CRS", target: "CRS", points: Floats) -> Floats:
-    """Easting or longitude comes first, as in GeoJSON. Heights stay as they are."""
-    from pyproj import Transformer
-    from pyproj.exceptions import ProjError
+class Way:
+    """From one coordinate system to another, by PROJ's best datum shift at one spot.
 
-    try:
-        transformer = Transformer.from_crs(source.to_2d(), target.to_2d(), always_xy=True)
-        x, y = transformer.transform(points[:, 0].tolist(), points[:, 1].tolist(), errcheck=True)
-    except ProjError as error:
-        raise InputError(f"the coordinates can't go from {source.name} to {target.name}: {error}") from None
-    return np.column_stack([x, y, points[:, 2:]])
+    Left to itself, PROJ chooses anew at each point, and tears a map that lies across two shifts' areas.
+    """
+
+    def __init__(self, source: "CRS", target: "CRS", spot: Floats) -> None:
+        from pyproj import Transformer
+
+        self._names = source.name, target.name
+        with self._refusals():
+            ways = Transformer.from_crs(source.to_2d(), target.to_2d(), always_xy=True)
+            ways.transform(float(spot[0]), float(spot[1]), errcheck=True)
+            is_one = ways.name != "unknown"
+            self._transformer: Transformer = ways if is_one else ways.get_last_used_operation()
+
+    @property
+    def name(self) -> str:
+        return self._transformer.description
+
+    @property
+    def accuracy_m(self) -> float | None:
+        """As PROJ rates it. It is 0 within one datum, and None if PROJ can't say."""
+        return accuracy if (accuracy := self._transformer.accuracy) >= 0 else None
+
+    def __call__(self, points: Floats) -> Floats:
+        """Easting or longitude comes first, as in GeoJSON. Heights stay as they are."""
+        with self._refusals():
+            x, y = self._transformer.transform(points[:, 0].tolist(), points[:, 1].tolist(), errcheck=True)
+        return np.column_stack([x, y, points[:, 2:]])
+
+    @contextmanager
+    def _refusals(self) -> Iterator[None]:
+        from pyproj.exceptions import ProjError
+
+        try:
+            yield
+        except ProjError as error:
+            raise InputError(
+                "the coordinates can't go from {} to {}: {}".format(*self._names, error)
+            ) from None
+
+
+def transformed(source: "CRS", target: "CRS", points: Floats) -> Floats:
+    """All by the way that suits the first."""
+    return Way(source, target, points[0])(points) if len(points) else points
 
 
 class Grid(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -4,28 +4,35 @@ A route is a list of legs, each one tunnel driven end to end and followed by a t
 is one binary search and one interpolation away. Robot 0 starts at the portal. By default the others *end* the
 shift at posts spread along the tunnels, and their routes are drawn backwards from there: the fleet wanders
 freely in mid-shift, yet the radio range that connects it at the end is known, whatever the seed and the
-duration. Vehicles that stop to load work haul cycles instead: see `haulage.py`.
+duration. Vehicles that stop to load work haul cycles instead: see `haulage.py`. In pairs, two robots share a
+route, a few seconds apart, and the last of an odd number makes a three.
 """
 
 import heapq
 
 import numpy as np
+from msgspec.structs import replace
 
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.world.haulage import Haulage
 from driftmap.world.mine import Mine
 from driftmap.world.scenario import Scenario
+from driftmap.world.spans import expanded
 
 TURN_S = 3.0
 LANE_M = 0.6  # Robots keep to the right of the centre line.
 SPEED_SPREAD = 0.15
+AHEAD_S = 4.0  # Of the one that follows, in a pair.
 
 
 class Routes:
     """Arrays by leg, sorted by robot and then by time. From its `stop_s` on, a robot stands where it is."""
 
     def __init__(self, scenario: Scenario, mine: Mine, stop_s: Floats, rng: np.random.Generator) -> None:
-        self.stop_s = stop_s
+        self.stop_s, sharers = stop_s, np.ones(scenario.robots, np.int64)  # How many drive each route.
+        if scenario.rates.in_pairs and len(sharers) > 1:
+            sharers = np.bincount(np.minimum(np.arange(len(sharers)) // 2, len(sharers) // 2 - 1))
+            scenario = replace(scenario, robots=len(sharers), duration_s=scenario.duration_s + 2 * AHEAD_S)
         self.mine, robots, duration_s = mine, scenario.robots, scenario.duration_s
         speeds = scenario.rates.speed_m_s * rng.uniform(1 - SPEED_SPREAD, 1 + SPEED_SPREAD, robots)
         if scenario.rates.loading_s:
@@ -39,14 +46,17 @@ class Routes:
         drive_s = mine.lengths_m[mouth // 2] / speeds[robot]
         mirrored = (robot > 0) & (scenario.evenly_spread_at == "end" and not scenario.rates.loading_s)
         enter_s = np.where(mirrored, duration_s - enter_s - drive_s, enter_s)
-        order = np.lexsort((enter_s, robot))
-        self.robot: Ints = robot[order]
-        self.tunnel: Ints = mouth[order] // 2
-        self.forward: Bools = (mouth % 2 == mirrored)[order]
+        leg, place = expanded(np.zeros_like(robot), sharers[robot])
+        driver, enter_s = (sharers.cumsum() - sharers)[robot[leg]] + place, enter_s[leg] - AHEAD_S * place
+        order = np.lexsort((enter_s, driver))
+        leg = leg[order]
+        self.robot: Ints = driver[order]
+        self.tunnel: Ints = mouth[leg] // 2
+        self.forward: Bools = (mouth % 2 == mirrored)[leg]
         self.enter_s: Floats = enter_s[order]
-        self.leave_s: Floats = (enter_s + drive_s)[order]
-        self.speed_m_s: Floats = speeds[self.robot]
-        self._turn_s = turn_s[order]
+        self.leave_s: Floats = self.enter_s + drive_s[leg]
+        self.speed_m_s: Floats = speeds[robot[leg]]
+        self._turn_s = turn_s[leg]
         # Sorting by `group · span_s + time` keeps groups apart.
         self.span_s = max(duration_s + 2 * TURN_S, float(enter_s.max()) + TURN_S)
         self._keys = self.robot * self.span_s + np.maximum(self.enter_s, -1.0)

@@ -20,6 +20,7 @@ Count = Annotated[int, Meta(ge=0, le=1_000_000)]
 Sigma = Annotated[float, Meta(ge=1e-6, le=100)]
 Seed = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]
+Units = Literal["m", "cm", "mm", "ft", "in"]
 Moment = Annotated[float, Meta(ge=-1e6, le=1e6)]  # A negative one counts back from the end of the shift.
 
 
@@ -38,6 +39,9 @@ class MineSettings(Section, frozen=True):
     haulage_traffic: Annotated[float, Meta(ge=1, le=100)] = 5.0
     origin: Annotated[tuple[Coordinate, ...], Meta(max_length=3)] = ()
     centre_lines: str | None = None
+    units: Units | None = (
+        None  # Of centre lines with no crs. Unset, they are metres unless no mine's could be.
+    )
     join_crossings: bool = False
 
 
@@ -65,6 +69,7 @@ class RateSettings(Section, frozen=True):
     poses_per_s: Annotated[float, Meta(ge=0.1, le=200)] = 20.0
     sightings: Share = 1.0  # The chance that a tag in view is sighted from a pose.
     closures_per_min: Annotated[float, Meta(ge=0, le=6000)] = 25.0
+    in_pairs: bool | None = None  # Robots follow each other. Unset, they do if the closures need it.
     in_bursts: Share = 0.3
     burst_size: Annotated[int, Meta(ge=1, le=1000)] = 10
     tilts_per_s: Annotated[float, Meta(ge=0, le=200)] = 0.0  # In 3D, and at most one for each pose.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -25,12 +26,13 @@ from driftmap.world.layout import LEVEL_DROP_M, generated_tunnels
 from driftmap.world.links import Links
 from driftmap.world.mine import Mine
 from driftmap.world.routes import Routes
-from driftmap.world.scenario import OutlierSettings, Scenario
+from driftmap.world.scenario import OutlierSettings, RateSettings, Scenario
 from driftmap.world.stations import hang_stations
 from driftmap.world.stream import Sighted, Stream, World
 from driftmap.world.tags import Tags
 
 DRAWING_STEP_M = 5.0
+_UNMADE_SHARE, _MOST_UNMADE = 0.2, 1000  # Of the closures that a scenario asks for.
 
 
 class Shift:
@@ -53,9 +55,11 @@ class Shift:
             tunnels = dig(scenario, digging.generator("layout"))
         else:
             path, plain = Path(scenario.mine.centre_lines), scenario.tags.along == "tunnels"
-            drawing = read_drawing(path, scenario.dimension, scenario.mine.join_crossings, plain, sheet)
+            drawing = read_drawing(
+                path, scenario.dimension, scenario.mine.join_crossings, plain, sheet, scenario.mine.units
+            )
             tunnels, grid, self.notes = drawing.tunnels, drawing.grid, drawing.notes
-            self.grid = grid and msgspec.structs.replace(grid, origin=scenario.mine.origin)
+            self.grid = grid and replace(grid, origin=scenario.mine.origin)
         self.mine = Mine(GROUPS[scenario.dimension], tunnels)
         self._stations = hang_stations(scenario.stations, self.mine, drawing.radios if drawing else [])
         self.stations = self._stations.ids
@@ -66,7 +70,7 @@ class Shift:
         if scenario.stations.backbone_kbps and not self.stations:
             self.notes.append("the mine has no fixed radios, so stations.backbone_kbps is unused")
         stop_s = battery_ends_s(scenario, chance.generator("batteries"))
-        routes = Routes(scenario, self.mine, stop_s, chance.generator("routes"))
+        routes, planner = self._routes_and_closures(stop_s, chance)
         tags = Tags(scenario, self.mine, digging, drawing, hung)
         robots, priors = (
             np.arange(scenario.robots),
@@ -78,12 +82,37 @@ class Shift:
             routes=routes,
             tags=tags,
             moves=tags.moves(scenario, routes, chance.generator("moves")),
-            planner=ClosurePlanner(scenario, routes, chance.of("closures")),
+            planner=planner,
             origin=np.array(scenario.mine.origin or [0.0] * scenario.dimension),
             has_prior=robots < priors,
             wrong_prior=np.isin(robots, misplaced),
             chance=chance,
         )
+
+    def _routes_and_closures(self, stop_s: Floats, chance: Chance) -> tuple[Routes, ClosurePlanner]:
+        """A closure needs a place where a peer has been. At the usual rate they come as routes cross."""
+        rates, usual = self.scenario.rates, RateSettings().closures_per_min
+
+        def planned(in_pairs: bool) -> tuple[Routes, ClosurePlanner, bool]:
+            scenario = replace(self.scenario, rates=replace(rates, in_pairs=in_pairs))
+            routes = Routes(scenario, self.mine, stop_s, chance.generator("routes"))
+            planner = ClosurePlanner(scenario, routes, chance.of("closures"))
+            return routes, planner, planner.unmade > _UNMADE_SHARE * planner.asked
+
+        def shortfall() -> str:
+            made = f"about {planner.asked - planner.unmade:,} of the {planner.asked:,} closures"
+            return f"the robots' routes cross too seldom, and allow {made} of rates.closures_per_min"
+
+        routes, planner, is_short = planned(bool(rates.in_pairs))
+        is_dense = rates.closures_per_min > usual and planner.unmade > _MOST_UNMADE
+        if is_short and is_dense and rates.in_pairs is None:
+            routes, planner, is_short = planned(True)
+            if is_short:
+                raise InputError(f"{shortfall()}; give more robots, a longer shift or a lower rate")
+            self.notes.append("the robots drive in pairs, so that they can make rates.closures_per_min")
+        elif is_short and rates.closures_per_min != usual:
+            self.notes.append(shortfall() + "; set rates.in_pairs=true for more" * (not rates.in_pairs))
+        return routes, planner
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         return iter(()) if robot in self.stations else Stream(self._world, robot).measurements(first_seq)

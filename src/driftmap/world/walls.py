@@ -22,6 +22,7 @@ from driftmap.world.datum_shifts import Sheet
 from driftmap.world.grid import Grid
 from driftmap.world.ledges import Ledges, ledges_of
 from driftmap.world.legs import SNAP_M
+from driftmap.world.scenario import Units
 from driftmap.world.slabs import SEAM_M, STOREY_M, slabs_of
 
 _LEVEL_M = 20.0  # How far a level reaches at least. It is further than a tag can be seen.
@@ -64,13 +65,18 @@ class Walls:
 
     @classmethod
     def read(
-        cls, path: str | PathLike[str], width_m: float | None = None, origin: Sequence[float] | None = None
+        cls,
+        path: str | PathLike[str],
+        width_m: float | None = None,
+        origin: Sequence[float] | None = None,
+        units: Units | None = None,
     ) -> "Walls":
         """From GeoJSON centre lines. `width_m` is for those that have no property of that name.
 
         `origin` is where the map's x and y are zero, in the drawing's coordinates, if no robot knows that.
+        `units` are those of a drawing with no crs, as in a scenario's `mine.units`.
         """
-        lines, widths_m, grid = read_widths(Path(path), width_m)
+        lines, widths_m, grid = read_widths(Path(path), width_m, units)
         if origin is None:
             return cls(lines, widths_m, grid)
         try:
