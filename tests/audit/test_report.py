@@ -5,7 +5,7 @@ import pytest
 
 from driftmap.audit.auditor import Limits
 from driftmap.audit.network import Network
-from driftmap.audit.observed import Answer, Observations, ReadBack, Repeat, Traffic, Usage
+from driftmap.audit.observed import Answer, Observations, ReadBack, Repeat, Stop, Traffic, Usage
 from driftmap.audit.printout import table
 from driftmap.audit.report import UNFINISHED, Report, audit, exit_code
 from driftmap.model.source import LinkEvent
@@ -204,3 +204,22 @@ def test_staleness_counts_through_a_flap_but_not_through_a_partition(world, outa
     timed = [Answer(0, 50, 50, partial(world, 0, 100))]
     report = audit(run_of(world, timed, acknowledgements=acknowledgements, link_changes=changes))
     assert report.staleness.seconds.most == lag_s
+
+
+def test_only_owners_that_are_measuring_give_draws_of_staleness(world):
+    lasts = world.acknowledged()
+    acknowledgements = {r: np.array([[30.0, 150], [99.0, lasts[r]]]) for r in (0, 5)}
+    timed = [Answer(0, 50, 50, partial(world, 0, 100))]
+    for idle in np.empty((0, 2)), np.array([[10.0, lasts[1]]]):
+        report = audit(run_of(world, timed, acknowledgements=acknowledgements | {1: idle}))
+        assert report.staleness.seconds.p50 == 20
+
+
+@pytest.mark.parametrize(("in_settling", "held", "settle_s"), [(False, True, 1.0), (True, None, None)])
+def test_the_report_tells_of_a_stop_and_times_no_settling_across_one(world, in_settling, held, settle_s):
+    timed = [Answer(s.robot, 101, 101, s) for s in world.answers()]
+    report = audit(run_of(world, timed, stops=[Stop(2, 100.0, in_settling)]))
+    assert (report.promises[3].held, report.settling.settle_s) == (held, settle_s)
+    assert (
+        "machine 2 was stopped" in table(report) and Report.from_json(report.to_json()).stops[0].machine == 2
+    )

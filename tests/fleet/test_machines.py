@@ -136,3 +136,22 @@ def test_listening_beyond_loopback_needs_a_key(tmp_path):
     code, output = driftmap("up", "--robots", 1, "--host", "0.0.0.0", "--out", tmp_path / "out")
     assert code == 2 and "needs a fleet key" in output
     assert not (tmp_path / "out").exists()
+
+
+def test_a_fleet_that_is_stopped_as_it_settles_is_not_timed_from_its_return(machines, tmp_path):
+    options = "--engine", "clustered", "--settle", 10
+    processes = [machines(index, *options) for index in range(3)]
+    manifest = tmp_path / "0" / "run.json"
+    eventually(lambda: manifest.exists() and read_json(manifest).get("settling"))
+    for process in processes:
+        process.terminate()
+    for process in processes:
+        finish(process)
+
+    codes = [finish(process)[0] for process in [machines(index, *options) for index in range(3)]]
+
+    report = read_json(tmp_path / "0" / "report.json")
+    assert codes == [3, 3, 3] and report["settling"]["settle_s"] is None
+    assert (
+        sorted(stop["machine"] for stop in report["stops"]) == [0, 1, 2] and report["stops"][0]["in_settling"]
+    )

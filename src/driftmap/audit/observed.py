@@ -114,6 +114,19 @@ class Usage:
     memory_bytes: int  # Private memory, at its highest sample.
 
 
+@dataclass(frozen=True)
+class Stop:
+    """A machine of the fleet was stopped, or lost power, and then went on with the shift."""
+
+    machine: int
+    resumed_s: float
+    in_settling: bool  # The settling had begun before it, so the robots have had more time than is counted.
+
+    def __str__(self) -> str:
+        when = "while the fleet settled" if self.in_settling else "during the shift"
+        return f"machine {self.machine} was stopped {when}, and resumed at {self.resumed_s:,.0f} s"
+
+
 @dataclass
 class Observations:
     """A whole run. Whatever is left out is reported as not checked."""
@@ -151,3 +164,9 @@ class Observations:
     notes: Sequence[str] = ()
     stations: Sequence[int] = ()  # The robots that are fixed radios. They are judged as the others are.
     legs_of: Legs | None = None  # The clearances that a client gets from a planner's map.
+    stops: Sequence[Stop] = ()
+
+    @property
+    def stop_in_settling(self) -> Stop | None:
+        """No settling is timed across one."""
+        return next((stop for stop in self.stops if stop.in_settling), None)

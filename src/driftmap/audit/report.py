@@ -17,7 +17,7 @@ from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch, false_cl
 from driftmap.audit.evidence import digest_of, remembering
 from driftmap.audit.floor import state_floor_s
 from driftmap.audit.network import History
-from driftmap.audit.observed import Answer, Observations, Query
+from driftmap.audit.observed import Answer, Observations, Query, Stop
 from driftmap.audit.promises import SETTLE_LIMIT_S, CutOffJudge, Verdict
 from driftmap.audit.streamed.abstract import Abstract
 from driftmap.audit.streamed.desks import Desks
@@ -64,6 +64,7 @@ class Report(msgspec.Struct, kw_only=True):
     audit_s: float
     settings: dict[str, Any]
     stations: list[int] = []  # Those of the robots that are fixed radios, the control room first.
+    stops: list[Stop] = []
 
     def to_json(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
@@ -170,7 +171,7 @@ class _Findings:
             checked=all(verdict.held is not None for verdict in verdicts),
             promises=verdicts,
             failures=failures,
-            notes=[*run.notes, *([] if self._is_complete else [UNFINISHED])],
+            notes=[*run.notes, *map(str, run.stops), *([] if self._is_complete else [UNFINISHED])],
             robots=len(run.acknowledged),
             down=figures.Down.among(run, result),
             measurements=int(sum(last + 1 for last in run.acknowledged.values())),
@@ -188,6 +189,7 @@ class _Findings:
             audit_s=time.perf_counter() - started_s,
             settings=dict(run.settings),
             stations=list(run.stations),
+            stops=list(run.stops),
         )
 
 

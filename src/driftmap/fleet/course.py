@@ -3,6 +3,7 @@
 The settling starts at the last acknowledgement, link event or fault on any machine, and any fault starts it
 again. A snapshot costs its robot a solve, so most are asked only once they say that they have settled, and
 about a dozen throughout. The settle time is when the last right answer arrived, so it is never too low.
+A settling in which the machine was stopped is not timed, since the robots keep what they had reached.
 Probes come after the answers are saved, and the audit after the robots have stopped.
 """
 
@@ -126,6 +127,8 @@ class Course:
             if failures and (not self._resumes or len(failures) == len(robots)):
                 raise FleetError(failures[0])
             harm = await self._roll.join(self._manifest.elapsed_s(), self._feeding.acknowledged)
+        if self._manifest.elapsed_s() is not None:
+            self._manifest.note_stop(self._clock.now_s)
         self._manifest.note_start(self._clock.elapsed_s, self._clock.lead_s)
         self._feeding.lost.update(harm.lost)
         self._unwitnessed = harm.unwitnessed or not self._recall_receipts()
@@ -183,6 +186,7 @@ class Course:
         """Watch until the settling time runs out, and return when it began; None if it was interrupted."""
         if (quiet_s := self._quiet_s()) is None:
             return None
+        self._manifest.note_settling()
         robots = self._crew.in_state("running")
         async with background(
             watch.settling(robots, self._roll.agreement.measurements or 0, quiet_s),
@@ -209,6 +213,7 @@ class Course:
         airwaves, feeding, folder = self._machine.airwaves, self._feeding, self._job.folder
         robots = self._crew.in_state("running", "starting")
         record = MachineRecord(acknowledged=dict(feeding.acknowledged), cuts=list(self._machine.cuts))
+        record.stops = self._manifest.stops
         answers = asyncio.gather(*(asker.last_look(r, feeding.acknowledged[r], quiet_s) for r in robots))
         sent_bytes, record.answers = await asyncio.gather(airwaves.sent_bytes(), answers)
         save_samples(record.answers, folder.answer, folder)

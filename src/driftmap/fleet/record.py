@@ -4,7 +4,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from driftmap.audit.observed import ReadBack, Usage
+from driftmap.audit.observed import ReadBack, Stop, Usage
 
 
 class Sample(msgspec.Struct, frozen=True):
@@ -56,6 +56,7 @@ class MachineRecord(msgspec.Struct):
     unwitnessed: bool = False  # As in `Harm`.
     has_returned: bool = False  # Then `acknowledgements` lacks those from before it did.
     cuts: list[Cut] = []
+    stops: list[Stop] = []
     sent_bytes: list[tuple[int, int, int, int]] = []  # Sender, recipient, in all, and while settling.
     settling_bytes: dict[tuple[int, int], list[tuple[float, int]]] = {}  # By link: time, and bytes so far.
     byte_counts: list[tuple[float, int]] = []

@@ -41,6 +41,10 @@ class Intake:
             np.searchsorted(self._times_s, times_s, side="right")
         ]
 
+    def is_measuring(self, time_s: float) -> bool:
+        """Whether that is between its first measurement and its last."""
+        return 0 <= self.last_by(time_s) < self.last_by(np.inf)
+
     def losses_s(self) -> list[float]:
         """When it was seen to have lost its disk."""
         return self._losses_s.tolist()

@@ -107,7 +107,8 @@ class StalenessWatch:
 
     A measurement is still missing x seconds on exactly when some answer at that moment lags its owner by more
     than x. So the worst lag behind one owner, over the robots asked in one round, is a draw of staleness. It
-    counts from when the two robots became connected, if that is later, and leaves closures aside.
+    counts from when the two robots became connected, if that is later, and leaves closures aside. Only
+    an owner that is measuring gives a draw: nobody can lag a fixed radio, or a vehicle that has finished.
     """
 
     def __init__(self, run: Observations, intakes: Mapping[int, Intake], logs: Mapping[int, Log]) -> None:
@@ -143,5 +144,7 @@ class StalenessWatch:
 
     def _lag_s(self, answer: Answer, snapshot: Snapshot, owner: int, joined_s: float) -> float:
         intake = self._intakes[owner]
-        missing = absent_solo(snapshot.evidence, self._logs[owner], intake.last_by(answer.asked_s))
-        return answer.asked_s - max(intake.acknowledged_s(int(missing[0])), joined_s) if len(missing) else 0.0
+        last = intake.last_by(answer.asked_s)
+        if len(missing := absent_solo(snapshot.evidence, self._logs[owner], last)):
+            return answer.asked_s - max(intake.acknowledged_s(int(missing[0])), joined_s)
+        return 0.0 if intake.is_measuring(answer.asked_s) else np.nan

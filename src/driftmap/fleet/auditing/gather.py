@@ -32,7 +32,7 @@ class Gathered(msgspec.Struct):
         """Its robots took part to the end, so the report is incomplete without their answers."""
         record = _record_of_lost(job, index, self.records[index].acknowledged, self.end_s)
         record.cuts[:0] = self.records[index].cuts
-        record.failures = self.records[index].failures
+        record.failures, record.stops = self.records[index].failures, self.records[index].stops
         record.notes = [f"{record.notes[0]} before its answers were audited"]
         self.records[index] = record
         self.absent.append(index)

@@ -248,6 +248,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         notes=list(dict.fromkeys([*getattr(source, "notes", ()), *(n for r in records for n in r.notes)])),
         stations=stations_of(source),
         legs_of=legs_of,
+        stops=[stop for record in records for stop in record.stops],
     )
 
 

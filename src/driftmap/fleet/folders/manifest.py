@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from driftmap.audit.observed import Stop
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.folders.inputs import fed_later_s, has_fed, has_nearly_fed
 from driftmap.fleet.folders.shifts import Earlier, FurtherShift, day_of, today
@@ -25,6 +26,7 @@ from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey
 from driftmap.model.source import FaultEvent, Source, Truth, truth_about
 from driftmap.robot.sqlite_disk import read_log
 from driftmap.world import Shift
+from driftmap.world.scenario import RateSettings
 
 # The settings that read a g2o file as releases before 0.5.0 did.
 _OLD_READING = {"rotation_noise": "vector", "sightings": "trusted", "lone_edges": "odometry"}
@@ -73,6 +75,8 @@ class _Contents(msgspec.Struct, kw_only=True):
     index: int
     started_at: float | None = None  # The wall-clock time at which the shift began.
     lead_s: float = 0.0  # How far its robots' time of day is ahead of that clock.
+    settling: bool = False  # The fleet has begun to settle.
+    stops: list[Stop] = []
     finished: bool = False
     in_audit: bool = False  # It is finished, and its own audit has not ended.
     machines: dict[int, str] = {}  # The fleet's `Roster`.
@@ -119,13 +123,19 @@ class Manifest:
         return self.as_begun(msgspec.structs.replace(self.plan, input=str(kept), overrides=overrides))
 
     def as_begun(self, plan: Plan) -> Plan:
-        """With the `tags.along` that was the default in its release. The earliest had no such setting."""
+        """With the settings that make the scenario as its release did, which may have lacked them."""
+        then: dict[str, str] = {}
         with contextlib.suppress(OSError, msgspec.DecodeError, LookupError):
             kept = msgspec.json.decode((self._folder.input / "scenario.json").read_bytes())
-            along = plan.overrides.get("tags.along") or kept["tags"].get("along", "tunnels")
-            if kept["mine"]["centre_lines"] and along != "lines":
-                return msgspec.structs.replace(plan, overrides=plan.overrides | {"tags.along": along})
-        return plan
+            along, is_drawn = kept["tags"].get("along", "tunnels"), kept["mine"]["centre_lines"]
+            if is_drawn and along != "lines":
+                then["tags.along"] = along
+            if is_drawn and "units" not in kept["mine"]:
+                then["mine.units"] = "m"
+            rates = kept["rates"]
+            if "in_pairs" not in rates and rates["closures_per_min"] > RateSettings().closures_per_min:
+                then["rates.in_pairs"] = "false"
+        return msgspec.structs.replace(plan, overrides=then | plan.overrides)
 
     @property
     def is_older(self) -> bool:
@@ -183,6 +193,20 @@ class Manifest:
     def note_start(self, elapsed_s: float, lead_s: float) -> None:
         self._contents.started_at, self._contents.lead_s = time.time() - elapsed_s, lead_s
         self._try_write()
+
+    def note_stop(self, resumed_s: float) -> None:
+        """A power cut leaves no time for that, so it is noted as the shift resumes."""
+        self._contents.stops.append(Stop(self.index, resumed_s, self._contents.settling))
+        self._try_write()
+
+    def note_settling(self) -> None:
+        if not self._contents.settling:
+            self._contents.settling = True
+            self._try_write()
+
+    @property
+    def stops(self) -> list[Stop]:
+        return self._contents.stops
 
     @property
     def added(self) -> dict[int, list[int]]:
