@@ -4,6 +4,7 @@
     python -m benchmarks.full_size run halves --seed 1 --out runs/halves
     python -m benchmarks.full_size table runs/*
     python -m benchmarks.full_size course runs/halves --step 60
+    python -m benchmarks.full_size timeline runs/halves  # If it was run with --timeline.
     python -m benchmarks.full_size growth runs/8-hours
     python -m benchmarks.full_size run by-the-hour --seed 1 --out runs/hours  # It ends as the next does.
     python -m benchmarks.full_size hours runs/hours
@@ -14,6 +15,7 @@ folder, at any depth.
 """
 
 import argparse
+import contextlib
 import os
 import secrets
 import subprocess
@@ -24,6 +26,8 @@ from benchmarks.about import About
 from benchmarks.full_size.cases import CASES, settings_of
 from benchmarks.full_size.onlooker import Onlooker
 from benchmarks.full_size.table import print_course, print_growth, print_hours, print_table
+from benchmarks.timeline.sampling import sampling
+from benchmarks.timeline.telling import print_timeline
 from driftmap.cli.options import KEY_VARIABLE, overrides_from
 from driftmap.world import load_scenario
 
@@ -31,15 +35,19 @@ from driftmap.world import load_scenario
 def run(options: argparse.Namespace, passed_on: list[str]) -> int:
     case = CASES[options.case]
     settings = settings_of(case, overrides_from(options.set), options.seed)
-    command = [sys.executable, "-m", "driftmap", "run", case.scenario, "--out", str(options.out)]
+    command = ["run", case.scenario, "--out", str(options.out)]
     command += ["--seed", str(options.seed), "--settle", str(options.settle), *case.options, *passed_on]
     command += [f"--set={key}={value}" for key, value in settings.items()]
     os.environ.setdefault(KEY_VARIABLE, secrets.token_hex())  # The onlooker needs to know it.
     queries_per_s = case.queries_per_s if options.queries is None else options.queries
-    poses_per_s = load_scenario(case.scenario, settings).rates.poses_per_s
+    scenario, program = load_scenario(case.scenario, settings), ["driftmap"]
     About.of(["python", "-m", "benchmarks.full_size", *sys.argv[1:]]).save(options.out)
-    with Onlooker(options.out, queries_per_s, poses_per_s).watching():
-        code = subprocess.call(command)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(Onlooker(options.out, queries_per_s, scenario.rates.poses_per_s).watching())
+        if options.timeline:
+            trace = stack.enter_context(sampling(options.out, scenario.duration_s, options.settle))
+            program = ["benchmarks.timeline.tracing", str(trace)]
+        code = subprocess.call([sys.executable, "-m", *program, *command])
     if case.is_hourly:
         print_hours(options.out)
     return code
@@ -56,11 +64,12 @@ def main() -> None:
     runner.add_argument("--settle", type=float, default=60.0, help="long enough to see by how much it misses")
     runner.add_argument("--set", action="append", metavar="KEY=VALUE", help="such as robots=100")
     runner.add_argument("--queries", type=float, help="map queries a second, in the whole fleet")
+    runner.add_argument("--timeline", action="store_true", help="trace the robots after the stop")
     commands.add_parser("table").add_argument("folders", type=Path, nargs="+")
     course = commands.add_parser("course")
     course.add_argument("folder", type=Path)
     course.add_argument("--step", type=float, default=60.0, help="seconds of the shift in each row")
-    for name in "growth", "hours":
+    for name in "growth", "hours", "timeline":
         commands.add_parser(name).add_argument("folder", type=Path)
     options, passed_on = parser.parse_known_args()
     if options.command == "run":
@@ -75,6 +84,8 @@ def main() -> None:
         print_growth(options.folder)
     elif options.command == "hours":
         print_hours(options.folder)
+    elif options.command == "timeline":
+        print_timeline(options.folder)
     else:
         print("\n".join(f"{name:18} {case.description}" for name, case in CASES.items()))
 
