@@ -48,8 +48,7 @@ def test_a_drawn_fleet_that_still_misses_the_truth(seed):
     assert not failures, failures[0]
 
 
-@pytest.mark.long
-@open_bug("it does not settle", "not traced")
 def test_a_drawn_fleet_with_a_noisy_camera_settles():
+    """The scale of its noise swings between 4 and 23, as one sighting goes in and out."""
     failures = Trial(301352).run().failures
     assert not failures, failures[0]
