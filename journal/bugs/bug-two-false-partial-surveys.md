@@ -10,6 +10,16 @@ Before [the search of placings](../partial-surveys.md), that drive rejected both
 **Fix.** That selection no longer competes if it rejects fewer surveys than the search has shown to be false.
 
 We drew 90 mines in the plane, with four to seven surveys of one axis. The 60 with one false survey or none had no miss, before or after. Of the 30 with two, 20 missed, and now 5 do.
-Four of those have only four surveys, so that rejecting any one explains the rest. The fifth, with five surveys and 149 sigma, was not traced.
+Four of those have only four surveys, so that rejecting any one explains the rest.
 
-**Tests.** `test_two_false_partial_surveys_are_rejected_or_covered`. Seeds 32 and 26 of `test_and_so_are_two_among_a_few` are expected failures.
+**Two more causes,** both of ties that went uncovered.
+
+| seed | off by | cause | fix |
+| --- | --- | --- | --- |
+| 26 | 149 sigma | As a rigid body, the map fitted all surveys but one, so no set of two was tried. The full solve then lost a second survey, and so tied with all those sets | If the full solves lose more surveys than the rigid search blamed, the sets of that size are tried too |
+| 1127 | 1,607 sigma | The wrong explanation strained its surveys, which passed for noise of 3.6 times the variance. So its χ² of 37 counted as 10, and beat the truth's 29 | Placings are compared at one scale |
+
+Of 150 fresh mines with two false surveys (seeds 1001 to 1448, in threes), two with over four surveys still miss. In 1112 one mistake explains all five.
+In 1229 three conflicts are listed, and none of them is the truth. That was not traced.
+
+**Tests.** `test_two_false_partial_surveys_are_rejected_or_covered` and `test_and_so_are_two_among_a_few`. Seed 32 of the latter has only four surveys.

@@ -30,14 +30,12 @@ def drawn(seed):
     return mine
 
 
-OPEN = {
-    32: "one mistake explains four surveys as well as two do",
-    26: "a tag is 149 sigma off, for no known reason",
-}
+OPEN = {32: "one mistake explains four surveys as well as two do"}
 
 
 @pytest.mark.parametrize(
-    "seed", [17, 38, 62, *(pytest.param(seed, marks=open_bug(MISSED, why)) for seed, why in OPEN.items())]
+    "seed",
+    [17, 26, 38, 62, 1127, *(pytest.param(seed, marks=open_bug(MISSED, why)) for seed, why in OPEN.items())],
 )
 def test_and_so_are_two_among_a_few(seed):
     played(drawn(seed)).require_covered()
