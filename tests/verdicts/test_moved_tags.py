@@ -86,6 +86,12 @@ def test_and_one_that_two_sums_show_by_a_look_each():
     assert not Trial(100126).run().failures
 
 
+@pytest.mark.parametrize("seed", [7300066, 7400066], ids=["two robots in space", "three in the plane"])
+def test_a_move_that_each_robot_has_one_look_of_is_covered(seed):
+    outcome = Trial(seed).run()
+    assert not outcome.is_hidden and not outcome.failures
+
+
 @open_bug(MISSED, "the sum has averaged the two places, and is too near the survey to be doubted")
 def test_and_one_that_a_sum_hides():
     played(mine := seldom_seen(300008)).require_covered(6, tags=mine.tags_at(np.inf))
