@@ -18,7 +18,12 @@ from driftmap.fleet.auditing.gather import Gathered
 from driftmap.fleet.folder import RunFolder
 from driftmap.system.cores import core_count
 
-PHASES = "has shared all its own", "begins its last solve", "says settled", "has given a right answer"
+PHASES = (
+    "has shared all its own",
+    "begins the step that settles it",
+    "says settled",
+    "has given a right answer",
+)
 _SECONDS = (
     "second|cores busy|queued for one|step CPU|solves|solve CPU|answer CPU|sums in|records in|letters out|"
     "records out|done|most are"
@@ -43,9 +48,9 @@ class Robot(NamedTuple):
         steps = self.of("step", until_s=self.answered_s)
         busy_s = max((step.ended_s for step in steps if not step.is_done), default=-math.inf)
         done_s = next((step.ended_s for step in steps if step.ended_s > busy_s), math.inf)
-        solved_s = max((call.began_s for call in self.of("solve", until_s=self.answered_s)), default=math.inf)
-        settled = (step for step in self.of("step", done_s) if step.state == "settled")
-        return [done_s, solved_s, next((step.ended_s for step in settled), math.inf), self.answered_s]
+        settling = (x for x in self.of("step") if x.ended_s >= done_s and x.state == "settled")
+        spans_s = ((step.began_s, step.ended_s) for step in settling)
+        return [done_s, *next(spans_s, (math.inf, math.inf)), self.answered_s]
 
 
 def print_timeline(out: Path) -> None:
