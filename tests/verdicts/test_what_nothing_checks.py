@@ -13,7 +13,7 @@ from driftmap.outliers.selection import select
 from driftmap.robot.queries import NearbyQuery
 from tests.engines.clustered.fleet.table import Table, logs_in
 from tests.formats.test_trust import NOISE, steps
-from tests.open_bugs import open_bug, open_bug_with_control
+from tests.open_bugs import open_bug_with_control
 from tests.outliers import worlds
 from tests.outliers.stories import belief_of
 from tests.outliers.test_silent_losses import assert_protected
@@ -45,10 +45,7 @@ def test_a_false_survey_beside_a_local_frame_in_space_fits_as_a_true_one_would_a
     assert_protected(group, 21, ["survey"])
 
 
-BRANCH = open_bug(MISSED, "the same file may be of a branch, whose only edge is its odometry")
-
-
-@pytest.mark.parametrize("has_vertices", [True, pytest.param(False, marks=BRANCH)])
+@pytest.mark.parametrize("has_vertices", [True, False])
 def test_a_false_edge_into_a_later_drive_places_nothing_wrongly(tmp_path, has_vertices):
     places = [(pose % 20, 30 * (pose // 20)) for pose in range(40)]
     vertices = "".join(f"VERTEX_SE2 {n} {x} {y} 0\n" for n, (x, y) in enumerate(places)) * has_vertices
