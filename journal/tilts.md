@@ -101,8 +101,8 @@ Wrong guesses, in the order met:
 
 ## The audit
 
-It keeps every part in the mine's axes, so a part with tilts is free only to shift and yaw. What is rigid with what is still found
-without tilts. Its first guess stands each such part upright. Its tilt is written from the Euler angles' rates, and is checked against GTSAM.
+It keeps every part in the mine's axes, so a part with tilts is free only to shift and yaw, and [two hinges hold it](bugs/bug-tilts-tie-no-frame.md).
+Its first guess stands each such part upright. Its tilt is written from the Euler angles' rates, and is checked against GTSAM.
 
 Odometry that states a sigma of 100 for height, roll and pitch was a separate trouble. A pose with no sighting may then face any way, and
 there is no one minimum: the descent took 1,650 linearisations and ended with a step of 10⁵. Tilts at every fifth pose don't help; at every pose,

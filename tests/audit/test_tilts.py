@@ -60,14 +60,17 @@ def test_the_streamed_solve_finds_the_plain_solution(anchored, limits):
     assert streamed.cost == pytest.approx(plain.cost, rel=1e-6)
 
 
-@pytest.mark.parametrize("shared", [[1], [1, 2]])
-def test_a_hinged_path_with_tilts_keeps_its_own_frame(shared):
+@pytest.mark.parametrize(
+    ("shared", "tilted", "frame"),
+    [([1], [0, 1], "robot:1:0"), ([1, 2], [0], "robot:1:0"), ([1, 2], [0, 1], "mine")],
+)
+def test_a_hinged_path_keeps_its_own_frame_unless_it_has_two_hinges_and_tilts(shared, tilted, frame):
     world = World(3)
     world.landmarks = {n: world.place([4 * n, 4 * (-1) ** n, 1]) for n in (1, 2, 3)}
     world.drive(0, [0, 0, 0], 50, prior=True, sees=shared)
     world.drive(1, [10, 1, 0], 50, sees=world.landmarks, heading=2.0)
-    answers = world.tilt([0, 1]).answers()
-    assert set(answers[1].poses.frames) == {"robot:1:0"}
+    answers = world.tilt(tilted).answers()
+    assert set(answers[1].poses.frames) == {frame}
     assert Auditor(world.logs).solution(answers[0]).fit == pytest.approx(1, abs=0.2)
     assert_exact(Auditor(world.logs, limits=ITERATED).examine_alike(answers))
 

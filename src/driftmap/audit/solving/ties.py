@@ -3,6 +3,7 @@
 Poses joined by measured relative poses form a body. A point that two bodies both measure is a hinge, and as
 many common points as there are dimensions weld them into a cluster. What the remaining hinges allow is the
 null space of their velocity equations: a triangle of hinges is rigid, and a chain of them is not.
+A cluster with tilts can't tip, so two hinges hold it to the mine, or to another such.
 """
 
 from dataclasses import dataclass
@@ -61,14 +62,17 @@ class Skeleton:
         """For each pose, the first pose of its cluster."""
         labels = self.bodies()
         while labels.any():
-            holders, points = self.holds(labels)
-            holding = sparse.csr_matrix((np.ones(len(points)), (holders, points)), (len(labels), self.count))
-            common = (holding @ holding.T).tocoo()
-            welds = (common.data >= dim) & (common.row < common.col)
-            if not welds.any():
+            if not (welds := self.sharing(labels, dim)).size:
                 break
-            labels = components(len(labels), common.row[welds], common.col[welds])[labels]
+            labels = components(len(labels), *welds)[labels]
         return labels
+
+    def sharing(self, labels: Ints, fewest: int) -> Ints:
+        """A column for each two labels whose poses hold so many points in common."""
+        holders, points = self.holds(labels)
+        holding = sparse.csr_matrix((np.ones(len(points)), (holders, points)), (len(labels), self.count))
+        common = (holding @ holding.T).tocoo()
+        return np.stack([common.row, common.col])[:, (common.data >= fewest) & (common.row < common.col)]
 
 
 @dataclass
@@ -114,14 +118,17 @@ class Ties(Rigid):
         hinge = np.bincount(points, minlength=skeleton.count)[points] > 1
         if hinge.any():
             hinged, motions = _hinge_motions(group, state, holders[hinge], points[hinge])
-            self.gauge[hinged] = _pinned(
-                _level(group, state[hinged], motions, np.isin(hinged, upright)), group.dim
-            )
+            motions = _level(group, state[hinged], motions, np.isin(hinged, upright))
+            self.gauge[hinged] = _pinned(motions, group.dim)
             rigid[hinged] = hinged[_moving_together(group.adjoint(state[hinged]) @ motions)]
         self.origins, self.count = rigid[self.clusters], skeleton.count
         self.held = np.unique(rigid[holders] * self.count + points)
         # Points that things not rigid with each other have in common.
         self.hinges = np.flatnonzero(np.bincount(self.held % self.count) > 1)
+        if len(upright) and hinge.any():
+            pairs = skeleton.sharing(self.clusters, group.dim - 1)
+            welds = pairs[:, np.isin(pairs, [MINE, *upright]).all(axis=0) & np.equal(*rigid[pairs])]
+            self.clusters = components(len(rigid), *welds)[self.clusters]
 
 
 def _hinge_motions(group: Group, state: Floats, holders: Ints, points: Ints) -> tuple[Ints, Floats]:

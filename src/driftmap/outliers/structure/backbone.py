@@ -91,6 +91,12 @@ class Backbone:
         return np.append(np.arange(self.given.node_count), self.tracks.copies)
 
     @cached_property
+    def ups(self) -> tuple[Ints, Floats]:
+        """The poses that the untested claims have tilts for, and which way is up in the frame of each."""
+        given = self.given
+        return given.anchor[given.has_up & self.untested], given.ups[self.untested[given.has_up]]
+
+    @cached_property
     def candidates(self) -> Candidates:
         given, ends, tracks, singles = self.given, self.ends, self.tracks, self.singles
         count, claim, near = len(tracks.copies), given.end_claim[singles], ends.anchor[singles]

@@ -1,4 +1,8 @@
-"""When points that two frames share (tracks, sightings, surveys) make them one frame."""
+"""When points that two frames share (tracks, sightings, surveys) make them one frame.
+
+If both frames know which way is up, a point overhead is one more that they share. So in space two points that
+are well apart in plan then suffice, as do any number along one wall.
+"""
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -8,7 +12,10 @@ from scipy.spatial import KDTree
 
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches, ints
+from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.tables import NOWHERE
+from driftmap.geometry import Group
+from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.structure import forest
 from driftmap.outliers.structure.backbone import Backbone
@@ -18,6 +25,7 @@ from driftmap.outliers.structure.placement import fitted, sides_and_height, wide
 MOST_COMPARED = 60
 FIRM_SIGMAS = 3.0
 IN_VIEW_M = 10.0  # A wrong id is seldom that of a tag so near.
+_UP = np.array([0.0, 0.0, 1.0])
 
 
 @dataclass(frozen=True)
@@ -44,7 +52,7 @@ def frames_of(backbone: Backbone, on: Bools, values: Floats) -> tuple[Ints, Bool
         firm = [
             matches[0]
             for matches in between_frames(backbone, np.flatnonzero(on), frames)
-            if _holds(values[np.unique(far[matches]), : backbone.given.group.dim])
+            if _holds(backbone, matches, values, frames)
         ]
         if not firm:
             return np.where(held, frames, NOWHERE), on & (frames[near] == frames[far])
@@ -58,8 +66,15 @@ def between_frames(backbone: Backbone, candidates: Ints, frames: Ints) -> Iterat
     candidates = candidates[across]
     for alike in batches((np.minimum(near, far) * len(frames) + np.maximum(near, far))[across]):
         points = backbone.landmark[backbone.candidates.far[candidates[alike]]]
-        if len(set(points.tolist())) >= backbone.given.group.dim:
+        lacking = backbone.given.group.dim - len(set(points.tolist()))
+        if lacking <= 0 or (lacking == 1 and _are_upright(backbone, candidates[alike], frames)):
             yield candidates[alike]
+
+
+def _are_upright(backbone: Backbone, matches: Ints, frames: Ints) -> bool:
+    """Whether each of their two frames is the mine's, or has tilts."""
+    both = frames[[backbone.candidates.near[matches[0]], backbone.candidates.far[matches[0]]]]
+    return bool(np.isin(both[both > 0], frames[backbone.ups[0]]).all())
 
 
 def may_be_misread(backbone: Backbone, matches: Ints, values: Floats, frames: Ints) -> Bools:
@@ -91,15 +106,76 @@ def _is_firm(points: Floats, errors: Floats, scale: float) -> bool:
     return bool((heights > np.maximum(MIN_HEIGHT_M, FIRM_SIGMAS * np.sqrt(scale) * drawn.std(axis=0))).all())
 
 
-def _holds(points: Floats) -> bool:
+def _holds(backbone: Backbone, matches: Ints, values: Floats, frames: Ints) -> bool:
+    """Whether those matches, which the values bear out, still hold a rotation."""
+    group, far = backbone.given.group, backbone.candidates.far[matches]
+    if _is_spread(points := values[np.unique(far), : group.dim]):
+        return True
+    if not _are_upright(backbone, matches, frames):
+        return False
+    poses, ups = backbone.ups
+    own = np.isin(frames[poses], frames[[backbone.candidates.near[matches[0]], far[0]]])
+    up = times(group.rotation(values[poses[own]]), ups[own]).mean(axis=0)
+    return _is_spread(_with_overhead(points, up, _extent_m(points)))
+
+
+def _is_spread(points: Floats) -> bool:
     return bool(sides_and_height(points[widest_simplex(points)])[1] > MIN_HEIGHT_M / 2)
 
 
+def _extent_m(points: Floats) -> float:
+    return float(np.linalg.norm(np.ptp(points, axis=0)))
+
+
+def _with_overhead(points: Floats, up: Floats, height_m: float, axis: int = 0) -> Floats:
+    """With one more point along that axis, which is so far above the first."""
+    overhead = points.take([0], axis) + height_m * np.expand_dims(up, axis)
+    return np.concatenate([points, overhead], axis)
+
+
+def _plumb(solution: Solution, frame: int, samples: Floats) -> tuple[Floats, Floats]:
+    """Which way is up in an upright frame, and samples of its error."""
+    verticals = solution.lineariser.verticals
+    node = verticals.plumbs.get(frame, 0) if verticals else 0
+    turn = solution.problem.group.rotation(solution.values[node])
+    return turn @ _UP, turn @ np.cross(samples[node, 3:], _UP, axis=0)
+
+
+def _placing(
+    group: Group,
+    shared: tuple[Floats, Floats],
+    variance: Floats,
+    holding: Ints,
+    distinct: Ints,
+    scale: float,
+    plumbs: tuple[Floats, Floats] | None = None,
+) -> Floats | None:
+    """The motion between the frames, if the `distinct` of the shared points surely hold one.
+
+    The widest points may be the loosest, and must not keep surer ones from joining the frames.
+    """
+
+    def chosen(some: Ints) -> list[Floats]:
+        both = [each[:, some] for each in shared]
+        if plumbs is None:
+            return both
+        return [_with_overhead(x, up, _extent_m(both[0][0]), 1) for x, up in zip(both, plumbs, strict=True)]
+
+    while True:
+        points, errors = chosen(distinct)
+        if _is_firm(points, errors, scale):
+            return fitted(group, *chosen(holding)[0][:, None])[0]
+        if points.shape[1] <= group.dim:
+            return None
+        loosest = np.median(variance[np.ix_(distinct, distinct)], axis=1).argmax()
+        holding = distinct = np.delete(distinct, loosest)
+
+
 def join_by(
-    backbone: Backbone, matches: Ints, values: Floats, frames: Ints, samples: Floats, scale: float
+    backbone: Backbone, matches: Ints, solution: Solution, frames: Ints, samples: Floats, scale: float
 ) -> Join:
     """The most matches that agree with each other, found greedily."""
-    group = backbone.given.group
+    group, values = backbone.given.group, solution.values
     matches = matches[:: -(-len(matches) // MOST_COMPARED)]
     near, far = frames[backbone.candidates.near[matches]], frames[backbone.candidates.far[matches]]
     points, errors = _ends(backbone, matches, values, samples)
@@ -123,16 +199,12 @@ def join_by(
         is_track = backbone.candidates.end[matches[kept]] < 0
         kept = np.delete(kept, np.lexsort((-kept, -tracks[kept], is_track, block.sum(axis=1), votes))[0])
     distinct = kept[forest.firsts(point[kept])]
-    # The widest points may be the loosest, and must not keep surer ones from joining the frames.
-    holding, pose = kept, None
-    while True:
-        if _is_firm(points[:, distinct], errors[:, distinct], scale):
-            pose = fitted(group, points[:1, holding], points[1:, holding])[0]
-        if pose is not None or len(distinct) <= group.dim:
-            break
-        loosest = np.median(variance[np.ix_(distinct, distinct)], axis=1).argmax()
-        holding = distinct = np.delete(distinct, loosest)
     lower, higher = sorted((int(near[0]), int(far[0])))
+    pose = _placing(group, (points, errors), variance, kept, distinct, scale)
+    if pose is None and _are_upright(backbone, matches, frames):
+        ups, tips = map(np.array, zip(*(_plumb(solution, x, samples) for x in (lower, higher)), strict=True))
+        if FIRM_SIGMAS * np.sqrt(scale) * tips.std(axis=-1).max() < 1:  # Tilts may give just one axis.
+            pose = _placing(group, (points, errors), variance, kept, distinct, scale, (ups, tips))
     against = ~np.delete(agree, kept, axis=0)[:, kept]
     is_contested = against[against.sum(axis=1) == 1].any(axis=0)
     is_lone, allies = backbone.candidates.sighting[matches], agree.sum(axis=0)
