@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
-from driftmap.geometry import GROUPS
+from driftmap.geometry import GROUPS, Group
+from driftmap.geometry.fixes import fix_residual
 
 pytestmark = pytest.mark.parametrize("group", GROUPS.values(), ids=["SE2", "SE3"])
 
@@ -38,14 +39,21 @@ def test_accumulate_is_a_running_product(group):
     assert_allclose(group.between(products[:-1], products[1:]), steps[1:], atol=1e-12)
 
 
-def test_pose_residual_jacobians(group):
+@pytest.mark.parametrize("residual", [Group.pose_residual, fix_residual])
+def test_pose_residual_jacobians(group, residual):
     a, measured = group.exp(tangents(group, 5)[::-1]), group.exp(tangents(group, 6)[::-1])
     b = group.retract(group.compose(a, measured), tangents(group, 7))
-    _, for_a, for_b = group.pose_residual(a, b, measured)
-    by_a = slope(lambda h: group.pose_residual(group.retract(a, h), b, measured)[0], group.dof)
-    by_b = slope(lambda h: group.pose_residual(a, group.retract(b, h), measured)[0], group.dof)
+    _, for_a, for_b = residual(group, a, b, measured)
+    by_a = slope(lambda h: residual(group, group.retract(a, h), b, measured)[0], group.dof)
+    by_b = slope(lambda h: residual(group, a, group.retract(b, h), measured)[0], group.dof)
     assert_allclose(for_a, by_a, atol=1e-6)
     assert_allclose(for_b, by_b, atol=1e-6)
+
+
+def test_a_fixs_residual_is_the_difference_along_its_own_axes_however_the_pose_is_turned(group):
+    measured, pose = group.exp(tangents(group, 5)), group.exp(4 * tangents(group, 6))
+    residual = fix_residual(group, group.identity(), pose, measured)[0]
+    assert_allclose(residual[:, : group.dim], group.to_local(measured, pose[:, : group.dim]), atol=1e-12)
 
 
 @pytest.mark.parametrize("name", ["point_residual", "polar_residual"])

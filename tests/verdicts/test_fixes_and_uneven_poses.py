@@ -1,14 +1,17 @@
 """Position fixes with no heading, and a late camera on a vehicle whose poses come at uneven times."""
 
 import numpy as np
+import pytest
 
+from driftmap.geometry import GROUPS
 from tests.engines.clustered.fleet.table import Table
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.engines.clustered.fleet.test_calibration import converged
+from tests.open_bugs import with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, Wheels, cruise, go, stop
-from tests.verdicts.told import MISSED, REJECTED, Told, played
+from tests.verdicts.told import MISSED, Told, played, worst_sigmas
 
 
-@open_bug_with_control("the fixes count too much", "journal/bugs/bug-fixes-with-a-dummy-heading.md")
+@with_control
 def test_a_fixs_unmeasured_heading_adds_no_weight(trigger):
     mine, count, sigma_m = Mine(0, 20, bend=0.0), 20, 0.1
     mine.drive(0, [cruise(10, 2)], hz=10, start_m=20, prior=False)
@@ -20,7 +23,7 @@ def test_a_fixs_unmeasured_heading_adds_no_weight(trigger):
     assert stated_m > sigma_m / count**0.5, f"the fixes count too much: a sigma of {stated_m:.3f} m"
 
 
-@open_bug_with_control(REJECTED, "journal/bugs/bug-fixes-with-a-dummy-heading.md")
+@with_control
 def test_nor_does_an_unmeasured_rotation_cost_true_fixes_in_space(trigger):
     mine = Mine(2, 60, dim=3).hang_tags()
     mine.drive(0, [cruise(20, 3)], hz=5, start_m=60, prior=False)
@@ -33,6 +36,27 @@ def test_nor_does_an_unmeasured_rotation_cost_true_fixes_in_space(trigger):
     (table := Table(mine.logs())).run_shift()
     table.settle(30.0)
     Told(mine, table, 0).require_kept("pose_prior")
+
+
+@pytest.mark.parametrize(
+    ("dim", "bend", "count", "sigma_rad", "frame"),
+    [
+        (2, 0.0, 2, np.pi, "mine"),
+        (3, 0.04, 20, 1e4, "mine"),
+        pytest.param(2, 0.0, 1, UNMEASURED, "robot:0:0", id="one is a hinge"),
+        pytest.param(3, 0.0, 20, UNMEASURED, "robot:0:0", id="a line of them leaves the roll open"),
+    ],
+)
+def test_fixes_tie_a_frame_as_surveyed_points_do(dim, bend, count, sigma_rad, frame):
+    mine, facing_away = Mine(7, 60, dim, bend).hang_tags(), GROUPS[dim].identity()[dim:].tolist()
+    mine.drive(0, [cruise(20, 3)], hz=5, start_m=60, prior=False)
+    for pose in range(0, 100, 100 // count):
+        fix = mine.prior(0, pose, 0.3)
+        fix["value"][dim:], fix["sigma"][dim:] = facing_away, [sigma_rad] * (2 * dim - 3)
+    (told := played(mine)).require_kept("pose_prior")
+    assert {*told.snapshot.poses.frames} == {frame}
+    assert (verdict := converged(told.table)).held, verdict.detail
+    assert worst_sigmas(told.snapshot.landmarks, mine.tags) < 5, MISSED
 
 
 @with_control

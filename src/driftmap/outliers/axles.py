@@ -144,9 +144,13 @@ def _priors_left(selection: Selection) -> dict[int, list[int]]:
     )
     for end in ends.tolist():
         prior = problem.claims[problem.end_claim[end]]
-        if inliers.standing[prior] == REJECTED and not _measures(prior, slice(None), UNKNOWN_SIGMA):
+        if inliers.standing[prior] == REJECTED and not _is_whole(prior):
             found[int(inliers.frames[problem.end_node[end]])].append(end)
     return found
+
+
+def _is_whole(prior: Claim) -> bool:
+    return bool(prior.factor and not prior.factor.is_fix) and _measures(prior, slice(None), UNKNOWN_SIGMA)
 
 
 def _measures(prior: Claim, axes: slice, sigma: float) -> bool:

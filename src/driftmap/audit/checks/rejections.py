@@ -14,6 +14,7 @@ from driftmap.audit.solving.solution import Solution
 from driftmap.audit.suspects import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED, Suspects
 from driftmap.audit.tables import ANCHORS, NOUNS, SIGHTINGS, Kind, Table
 from driftmap.geometry import Group
+from driftmap.geometry.fixes import fix_residual, is_fix
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.source import Truth
@@ -190,6 +191,11 @@ def _from_truth(kind: Kind, table: Table, group: Group, truth: Truth | None) -> 
     for n, (robot, target) in enumerate(zip(table.robot.tolist(), table.target.tolist(), strict=True)):
         if true := (truth.landmarks if kind is Kind.SURVEY else truth.poses.get(robot, {})).get(target):
             value = table.value[n]
-            error = true - value if kind is Kind.SURVEY else group.difference(value, np.array(true))
+            if kind is Kind.SURVEY:
+                error = true - value
+            elif is_fix(group, table.root[n]):
+                error = fix_residual(group, group.identity(), np.array(true), value)[0]
+            else:
+                error = group.difference(value, np.array(true))
             squares[n] = np.square(table.root[n] @ error).sum()
     return squares

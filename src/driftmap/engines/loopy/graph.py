@@ -12,6 +12,7 @@ import numpy as np
 from driftmap.engines.loopy.sweep import covariances_of, held, sweep
 from driftmap.engines.loopy.table import Table
 from driftmap.gaussian import regular
+from driftmap.geometry.fixes import fix_residual
 from driftmap.geometry.group import Group, times
 from driftmap.geometry.vertical import tilt_residual
 from driftmap.model.arrays import Floats, Ints
@@ -27,6 +28,7 @@ class Model(IntEnum):
     POSITION = 1
     POLAR = 2
     TILT = 3  # Of the second end, against the first one's z axis.
+    FIX = 4  # A prior that gives no weight to rotation.
 
 
 class Graph:
@@ -114,8 +116,12 @@ class Graph:
             chosen = np.flatnonzero(models == model)
             a, b = self.variables["value"][self.factors["ends"][rows[chosen]].T]
             measured = self.factors["measured"][rows[chosen]]
-            if model == Model.POSE:
-                residual[chosen], for_a, for_b = group.pose_residual(a, b, measured)
+            if model in (Model.POSE, Model.FIX):
+                residual[chosen], for_a, for_b = (
+                    fix_residual(group, a, b, measured)
+                    if model == Model.FIX
+                    else group.pose_residual(a, b, measured)
+                )
                 jacobian[chosen] = np.concatenate([for_a, for_b], axis=-1)
             elif model == Model.TILT:
                 turn = group.rotation(b).mT @ group.rotation(a)

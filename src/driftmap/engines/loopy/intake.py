@@ -8,6 +8,7 @@ from driftmap.engines.loopy.graph import FRAME, Graph, Model
 from driftmap.gaussian.factor import MINE
 from driftmap.gaussian.message import PoseKey
 from driftmap.geometry import Group
+from driftmap.geometry.fixes import is_fix
 from driftmap.geometry.vertical import level_axes, up_of
 from driftmap.model.arrays import Floats
 from driftmap.model.measurements import (
@@ -125,7 +126,8 @@ class Intake:
     def _factor_of(self, m: Measurement) -> tuple[Noisy, tuple[int, int], Model, bool] | None:
         """The measurement, its two ends, its model, and whether it may be false."""
         if isinstance(m, PosePrior):
-            return m, (FRAME, self._pose(m.pose)), Model.POSE, False
+            model = Model.FIX if is_fix(self.group, root_of(m)) else Model.POSE
+            return m, (FRAME, self._pose(m.pose)), model, False
         if isinstance(m, Tilt):
             return m, (self._mine_axes(m), self._pose(m.pose)), Model.TILT, True
         if isinstance(m, Odometry):

@@ -45,6 +45,7 @@ class Ends:
         self._take_points(points, shift[at], variance[at])
         self.rigid = np.zeros(count, dtype=bool)  # It gives a whole pose.
         self.rigid[poses] = True
+        self.rigid[self._bare_fixes(variance)] = False
         is_void = self._take_unmeasured(np.flatnonzero(~whole), variance)
         # By claim: a piece that is one step, and measures no axis of it.
         self.void_steps = is_void & problem.of_kind(Kind.PIECE) & (np.diff(problem.end_start) == 1)
@@ -83,6 +84,16 @@ class Ends:
         self.sigma_m[ends] = np.where(sigma_m > 0, sigma_m, ASSUMED_SIGMA_M)
         measured = starts_of(~(variance >= UNKNOWN_SIGMA**2))[starts]
         return (np.diff(starts) > 0) & (np.diff(measured) == 0)
+
+    def _bare_fixes(self, variance: Floats) -> Ints:
+        """The position fixes, which give only a point, but for those of a robot that has a compass too."""
+        problem, group = self.problem, self.problem.group
+        if not len(fixes := problem.pose_ends[problem.fixes]):
+            return fixes
+        priors = problem.pose_ends[(self.anchor[problem.pose_ends] == 0) & ~self.rigid[problem.pose_ends]]
+        turns = variance[problem.end_coordinate[priors, None] + np.arange(group.dim, group.dof)]
+        compasses = priors[((turns > 0) & (turns < 1)).all(axis=1)]
+        return fixes[~np.isin(*(self.robots_of(problem.end_node[x]) for x in (fixes, compasses)))]
 
     def _information(self) -> Floats:
         problem, count = self.problem, len(self.anchor)

@@ -88,12 +88,12 @@ def test_an_inclinometer_may_measure_pitch_alone():
 
 
 @pytest.mark.parametrize("tags", [(), (1,), (0, 5), (0, 3, 5)])
-def test_tilts_shape_a_local_frame_and_never_tie_it_to_the_mine(tags):
+def test_tilts_shape_a_local_frame_and_tie_it_to_the_mine_only_with_two_surveys(tags):
     log = tilted(drive(3, 900), sigma=(0.003, 0.003))
     table = Table({0: renumbered(log + surveys(log, tags))})
     assert_promises_kept(table)
     table.assert_exact(0.002, 2e-4)
-    assert set(table.snapshot(0).poses.frames) == {"mine" if len(tags) == 3 else "robot:0:0"}
+    assert set(table.snapshot(0).poses.frames) == {"mine" if len(tags) > 1 else "robot:0:0"}
     assert not rejected(table)
 
 
@@ -119,7 +119,7 @@ def test_a_path_that_is_hinged_on_two_tags_is_held_by_its_tilts():
         for m in tilted(drive(3, 900, seed=1), seed=1)
     ]
     table = Table({0: first, 1: second}).rest()
-    assert set(table.snapshot(1).poses.frames) == {"robot:1:0"}
+    assert set(table.snapshot(1).poses.frames) == {"mine"}
     table.assert_exact()
 
 

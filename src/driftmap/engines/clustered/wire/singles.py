@@ -15,6 +15,7 @@ from driftmap.engines.clustered.wire.copies import survey_of
 from driftmap.gaussian.calibration import Calibration
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind
 from driftmap.geometry import Group
+from driftmap.geometry.fixes import is_fix
 from driftmap.geometry.vertical import up_of
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.measurements import (
@@ -210,7 +211,8 @@ def statement(
     no_poses = np.empty((0, group.size))
     if form < Form.SIGHTING:
         pose_values = rounding.pose_from_flat(group, value)[None]
-        factor = Factor(anchor, (other,), pose_values, (), np.empty((0, group.dim)), root, target)
+        no_points, is_position = np.empty((0, group.dim)), form == Form.PRIOR and bool(is_fix(group, root))
+        factor = Factor(anchor, (other,), pose_values, (), no_points, root, target, is_fix=is_position)
     elif form in _TILTS:
         padded, up = np.pad(root, ((0, 0), (0, 1))), up_of(value)
         factor = Factor(anchor, (), no_poses, (), np.empty((0, group.dim)), padded, target, polar=True, up=up)
