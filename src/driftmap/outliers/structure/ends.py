@@ -93,7 +93,8 @@ class Ends:
         priors = problem.pose_ends[(self.anchor[problem.pose_ends] == 0) & ~self.rigid[problem.pose_ends]]
         turns = variance[problem.end_coordinate[priors, None] + np.arange(group.dim, group.dof)]
         compasses = priors[((turns > 0) & (turns < 1)).all(axis=1)]
-        return fixes[~np.isin(*(self.robots_of(problem.end_node[x]) for x in (fixes, compasses)))]
+        steered = self.robots_of(problem.end_node[compasses])
+        return fixes[~np.isin(self.robots_of(problem.end_node[fixes]), steered)]
 
     def _information(self) -> Floats:
         problem, count = self.problem, len(self.anchor)
