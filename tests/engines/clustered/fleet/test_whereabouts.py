@@ -12,6 +12,7 @@ from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.queries import examine_queries
 from driftmap.audit.observed import Query
+from driftmap.engines.clustered.answers.peers import Heard
 from driftmap.engines.clustered.wire.states import State
 from driftmap.engines.clustered.wire.whereabouts import UP, Whereabouts
 from driftmap.formats import open_source
@@ -74,6 +75,30 @@ def test_a_dead_robots_last_pose_follows_the_map_into_the_mine_and_grows_old(dim
     assert (before["frame"], after["frame"], after["id"]) == ("robot:0:0", "mine", before["id"])
     assert after["age_s"] == pytest.approx(table.now_s - after["t"], abs=0.6)
     assert_judged_right(table, peers=[0])
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("is_stop", [False, True], ids=["on the way", "at a stop"])
+def test_a_report_is_at_the_batch_for_a_holder_of_later_path_that_has_heard_no_other(
+    monkeypatch, dim, is_stop
+):
+    log = drive(dim, 560, seed=4, step_m=0.1, scale=2, reach_m=7 * dim - 4)
+    log = [replace(m, t=m.t + 10.0 * (is_stop and m.t > 17.0)) for m in renumbered([prior_at(0, dim), *log])]
+    add, heard = Heard._add, []
+
+    def add_only_one(self, robot, life, body):
+        state = State.from_bytes(body, with_where=True)
+        if robot == 0 and state.where and bool(state.done) == is_stop and heard in ([], [body]):
+            heard[:] = [body]
+            add(self, robot, life, body)
+
+    monkeypatch.setattr(Heard, "_add", add_only_one)
+    table = Table({0: log, 1: []}).rest()
+    [given] = others(table, 1).values()
+    [own] = json.loads(table.query(0, PosesQuery(given["id"], given["id"])))["poses"]
+    gap = GROUPS[dim].difference(np.array(own["mean"]), np.array(given["mean"]))
+    assert 150 < given["id"] <= 340 and np.abs(gap[:dim]).max() < 0.004 and np.abs(gap[dim:]).max() < 5e-4
+    assert eigvalsh(given["covariance"], own["covariance"]).min() >= 0.9
 
 
 def test_the_audit_finds_a_pose_that_is_stale_moved_or_too_tight():
@@ -256,8 +281,16 @@ def test_so_does_all_else_in_a_word(dim, pin, tags):
     said = said._replace(
         skews=(*range(dof * (dof - 1) // 2),), gains=(*range(-dof * len(said.free(dim)), 0),)
     )
-    state = State({800: 1}, where=said)
-    assert State.from_bytes(state.to_bytes(), with_where=True) == state
+    steady = said._replace(pose=9, t=0.15000000000000002, ticks=2**35, tags=(*tags[-2::-1], *tags[-1:]))
+    for where in said, said._replace(steady=steady), said._replace(steady=Whereabouts(3, 0.5, -9)):
+        state = State({800: 1}, where=where)
+        assert State.from_bytes(state.to_bytes(), with_where=True) == state
+
+
+def test_a_word_of_release_0_6_is_read_as_it_was_written():
+    said = Whereabouts(579, 40.5, 29_600_000_000, (310, -22, 4), (30, 31, 50), (7, 6), (1, -2, 0), (3, 0, -1))
+    body = bytes.fromhex("8201000700450920c803a33401874400000040aabe1ec00450289b5788c0f73e9a01")
+    assert State.from_bytes(body, with_where=True).where == said._replace(seen=(799, 640))
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,9 @@
 The pose is stated in a frame that the map has: an earlier pose of that robot, or else the one that a few
 tags span. It may follow the places of some tags in that frame, by gains. A turn counts as the arc that it
 makes at `LEVER_M`, since a milliradian is promised where a centimetre is.
+
+Later path moves the last poses of a path, and may reach a holder without the next word. So a word is of a
+*steady* pose, which is too far back for that. Only at a stop is it of the last pose, with a steady one too.
 """
 
 from collections.abc import Iterable
@@ -25,9 +28,23 @@ _BEAT_MS = 50  # Most poses' times are multiples of it.
 _USUAL_TICKS = 1_850_000_000 * TICKS_PER_S
 _USUAL_SIZES = {3: (32, 32, 52), 6: (32, 32, 32, 52, 52, 52)}
 # The usual bits of each field, as `pack_fields` takes them. Headers for so few numbers would add a third.
-_COUNT, _POSE, _TICKS, _BEATS, _REST, _BACK = 1, 13, -31, -6, -1, 6
-_OFFSET, _SIZE, _TAG, _GAP, _AGO, _SKEW, _GAIN = -10, -2, 12, -2, -2, -2, -2
+_COUNT, _BEATS, _REST, _BACK = 1, -6, -1, 6
+_OFFSET, _SIZE, _GAP, _AGO, _SKEW, _GAIN = -10, -2, -2, -2, -2, -2
 Numbers = tuple[int, ...]
+_Field = tuple[Iterable[int], int]
+
+
+class _Base(NamedTuple):
+    """A word states its pose, its ticks and its first tag as differences from these, each with its bits."""
+
+    pose: tuple[int, int] = 0, 13
+    ticks: tuple[int, int] = _USUAL_TICKS, -31
+    tag: tuple[int, int] = 0, 12
+
+    @classmethod
+    def of(cls, last: "Whereabouts") -> "_Base":
+        """For the steady pose that comes with that word."""
+        return cls((last.pose, -7), (last.ticks, -7), (last.tags[0], -2) if last.seen else cls().tag)
 
 
 def levers_of(group: Group) -> Floats:
@@ -70,6 +87,7 @@ class Whereabouts(NamedTuple):
     pin: int | None = None
     seen: Numbers = ()  # The seq of each tag's last sighting, which says which of two places is meant.
     finer: int = 0  # How often the gains' step is halved.
+    steady: "Whereabouts | None" = None  # For holders of later path. It goes only with an `offset`.
 
     @property
     def taken_s(self) -> float:
@@ -86,28 +104,31 @@ class Whereabouts(NamedTuple):
         return GAIN_STEP * 0.5**self.finer * gains @ free
 
     def to_bytes(self, shift_s: int, seq: int) -> bytes:
+        return pack_fields(self._coded(shift_s, seq, _Base()))
+
+    def _coded(self, shift_s: int, seq: int, base: _Base) -> list[_Field]:
         """The time is exact: it is in milliseconds, and then in the last bits that differ."""
         ms = round(min(max(1000 * self.t, -_LATEST_MS), _LATEST_MS))
         last_bits = int(np.ediff1d(np.array([ms / 1000, self.t]).view(np.int64))[0])
         beats, rest = divmod(min(1000 * shift_s, _LATEST_MS) - ms, _BEAT_MS)
-        head: list[tuple[Iterable[int], int]] = [
-            ([self.pose], _POSE),
-            ([self.ticks - _USUAL_TICKS], _TICKS),
+        head: list[_Field] = [
+            ([self.pose - base.pose[0]], base.pose[1]),
+            ([self.ticks - base.ticks[0]], base.ticks[1]),
             ([beats], _BEATS),
             ([rest, last_bits], _REST),
         ]
         head.append(([len(self.offset) // 3], _COUNT))
         if not self.offset:
-            return pack_fields(head)
+            return head
         tags, back = (
             gaps(self.tags[: len(self.seen)]).tolist(),
             [] if self.pin is None else [self.pose - self.pin],
         )
-        body: list[tuple[Iterable[int], int]] = [
-            ([len(back), int(UP in self.tags), self.finer], 0),
+        body: list[_Field] = [
+            ([len(back) + 2 * bool(self.steady), int(UP in self.tags), self.finer], 0),
             ([len(tags)], _COUNT),
             (back, _BACK),
-            (tags[:1], _TAG),
+            ([tag - base.tag[0] for tag in tags[:1]], base.tag[1]),
             (tags[1:], _GAP),
             ([seq - seen for seen in self.seen], _AGO),
             (self.offset, _OFFSET),
@@ -115,20 +136,25 @@ class Whereabouts(NamedTuple):
             (self.skews, _SKEW),
             (self.gains, _GAIN),
         ]
-        return pack_fields([*head, *body])
+        return [*head, *body, *(self.steady._coded(shift_s, seq, _Base.of(self)) if self.steady else ())]
 
     @classmethod
     def from_bytes(cls, body: bytes, shift_s: int, seq: int) -> "Whereabouts":
-        take = Fields(body).take
-        pose, ticks, beats, rest, last_bits, thirds = (
-            take(1, x)[0] for x in (_POSE, _TICKS, _BEATS, _REST, _REST, _COUNT)
-        )
+        return cls._read(Fields(body), shift_s, seq, _Base())
+
+    @classmethod
+    def _read(cls, fields: Fields, shift_s: int, seq: int, base: _Base) -> "Whereabouts":
+        take = fields.take
+        pose, ticks = (origin + take(1, bits)[0] for origin, bits in (base.pose, base.ticks))
+        beats, rest, last_bits, thirds = (take(1, x)[0] for x in (_BEATS, _REST, _REST, _COUNT))
         rounded = np.array([(min(1000 * shift_s, _LATEST_MS) - _BEAT_MS * beats - rest) / 1000])
-        said = cls(pose, (rounded.view(np.int64) + last_bits).view(np.float64).item(), ticks + _USUAL_TICKS)
+        said = cls(pose, (rounded.view(np.int64) + last_bits).view(np.float64).item(), ticks)
         if not (dof := 3 * thirds):
             return said
-        (pins, ups, finer), (count,) = take(3, 0), take(1, _COUNT)
-        back, steps = take(pins, _BACK), take(min(count, 1), _TAG) + take(count - 1, _GAP)
+        (flags, ups, finer), (count,) = take(3, 0), take(1, _COUNT)
+        has_steady, pins = divmod(flags, 2)
+        back, first = take(pins, _BACK), [base.tag[0] + tag for tag in take(min(count, 1), base.tag[1])]
+        steps = *first, *take(count - 1, _GAP)
         said = said._replace(
             pin=pose - back[0] if back else None,
             tags=(*accumulate(steps), *[UP] * ups),
@@ -138,7 +164,8 @@ class Whereabouts(NamedTuple):
             sizes=tuple(map(add, take(dof, _SIZE), _USUAL_SIZES[dof])),
             skews=take(dof * (dof - 1) // 2, _SKEW),
         )
-        return said._replace(gains=take(dof * len(said.free(thirds + 1)), _GAIN))
+        said = said._replace(gains=take(dof * len(said.free(thirds + 1)), _GAIN))
+        return said._replace(steady=cls._read(fields, shift_s, seq, _Base.of(said))) if has_steady else said
 
 
 def placed(group: Group, frames: Floats, points: Floats, offsets: Floats, slopes: Floats) -> Floats:
