@@ -8,7 +8,9 @@ from contextlib import closing
 import pytest
 
 from driftmap.client import RobotClient
+from driftmap.robot.front import MAX_AHEAD
 from tests.robot import conftest
+from tests.robot.test_odd_repeats import post_whole
 from tests.robot.toy import body, drive
 
 HOLD_SYNCS = """
@@ -52,6 +54,33 @@ def test_only_the_acknowledgement_waits(slow):
         finally:
             hold.unlink()
     assert post.result() == planner.status().acknowledged == 9
+
+
+HOLD_FLUSHES = """
+import pathlib, time
+from driftmap.robot.sqlite_disk import SqliteDisk
+def held(_):
+    while (hold := pathlib.Path({hold!r})).exists():
+        hold.with_suffix(".waits").touch()
+        time.sleep(0.01)
+SqliteDisk.flush_caches = held
+"""
+
+
+def test_a_robot_flushes_its_caches_unasked_and_nothing_waits_for_that(launch, tmp_path, monkeypatch):
+    """The post is so large that its acknowledgement needs further writes."""
+    hold, count = tmp_path / "flushes", MAX_AHEAD + 2500
+    hold.touch()
+    monkeypatch.setattr(conftest, "MAIN", HOLD_FLUSHES.format(hold=str(hold)) + conftest.MAIN)
+    robot = launch()
+    with closing(RobotClient(robot.url, patience_s=0, timeout_s=30)) as planner, ThreadPoolExecutor() as pool:
+        try:
+            robot.client.post(drive(5))
+            until_it_waits(hold)
+            pool.submit(post_whole, robot.url, drive(count)).result(timeout=60)
+            assert planner.snapshot().evidence.included[0].tolist() == [[0, count - 1]]
+        finally:
+            hold.unlink()
 
 
 def test_a_batch_whose_caller_hangs_up_meanwhile_is_stored_once(slow):
