@@ -1,18 +1,40 @@
 # `/v1/robots` gives an old pose, off the batch, if a path outruns its report
 
-**Found by** a tester, a model. **It is open.**
+**Found by** a tester, a model.
 
 **How it showed.** On real processes, with no fault. A vehicle drives for 44 s at 1.5 m/s among tags 8 m apart, sights each in 30% of its poses, and stops. Its steps state 5 mm and 1 mrad.
 Its contact with a parked peer ends after the datagram that brings its last path, and it does not come back. The peer says "settled" and uses the path up to pose 439.
-But `/v1/robots` gives pose 300, at 27 mm and 1.9 mrad from the batch of that evidence. Another seed gave 13 mm, and a third stayed within the limits. If the contact lasts, it gives pose 439 within 1.1 mm.
+But `/v1/robots` gives pose 300, at 27 mm and 1.9 mrad from the batch of that evidence. In 40 drawn drives of that kind 31 were off, by up to 16 mm and 5.4 mrad.
 
-**Cause.** A report rides in the robot's state, which travels apart from the terms and may come later. `located` works a report out from the path up to its pose, so it knows nothing of
-later sightings, which move that pose in the batch. `last_poses` gives it however much later path the belief uses.
+**Cause.** A report rides in the robot's state, which travels apart from the terms and may come later. It was of the last pose of the shared path, and later sightings move that pose by nearly its own sigma.
+So one report needed two answers: one for a holder with the later path, and one for a holder without.
 
-**One way is mended.** In schedule 6379 a power loss took a report and left its path, and the next life said nothing until its own first piece. It was wiped before that. A new life now reports at once
-if it knows of no report as new. `test_a_start_reports_the_pose_whose_report_a_power_loss_took` shows that.
+**Fix.** Given the tags, a path soon forgets. So a report is of a *steady* pose: the newest whose correlation with the end of the shared path is under 0.1. It is right with or without later path.
+At a stop the newest pose is promised, so that report has both. A holder gives the steady one only if its belief has gone beyond that stop.
 
-**Tried.** At a stop the report waits until its robot is done, so that the stop costs one record. In the test it is 40 ms behind the path. Sending it at once closes that gap there, but the two still travel apart,
-and each of 400 robots would flood one more record while the fleet already misses its 30 s. A report of a pose far enough back would be right with or without later path, but some seconds older for every caller. Neither is in.
+| option | result |
+| --- | --- |
+| send the report at once at a stop | It closes the gap of 40 ms in the test, but the two still travel apart, and 400 robots flood one more record each |
+| both poses in every report on the way | Built. None of 40 drives was off. It costs 1.8 B a robot-second, which is about 7% of every link at 400 robots, and a second window of path for each report. A holder that has heard only a stop's report stays off |
+| the same, with the second pose as a difference | Only its id, its time and its first tag shrink, by about 5 B of 24. That would still be 5% |
+| the second pose once a minute | Reasoned. A holder with no such report has no right answer, and one with it goes back by a minute |
+| only the steady pose, at a stop too | Built. A stopped robot's newest pose is never listed, which failed 3 of 140 schedules |
+| **the steady pose on the way, and both at a stop** | None of 24 drives was off, and the worst had 2.2 mm and 0.13 mrad. Half of them had stopped and driven on |
 
-**Test.** `test_a_peers_last_pose_is_at_the_batch_if_the_contact_ends_just_after_its_last_path` in `tests/engines/clustered/fleet/test_recorded_finds.py`.
+**Cost,** for 8 robots of `underfold` and 3 of `levels`, over 65 s, in one run each:
+
+| | 2D, before | after | 3D, before | after |
+| --- | --- | --- | --- | --- |
+| a state on the way, B | 36.8 | 38.3 | 61.5 | 66.2 |
+| a state at a stop, B | 38.4 | 58.5 | 70.0 | 124.7 |
+| the age of its pose when it is sent, s | 1.4 | 3.8 | 1.3 | 6.1 |
+| CPU for a report, ms | 4.2 | 6.1 | 9.8 | 17.5 |
+
+That is 0.1 B a robot-second on the way, and 8 kB on a link when 400 robots stop. Both poses come from one window, which is half as long again as before. A state replaces the last, so nothing more is kept.
+
+**What is left.** A report by release 0.6 or earlier has no steady pose, and is given as it is until its robot reports again.
+
+**An earlier way** to the same symptom was mended before. In schedule 6379 a power loss took a report and left its path, and the next life said nothing until its own first piece. A new life now reports at once
+if it knows of no report as new (`test_a_start_reports_the_pose_whose_report_a_power_loss_took`).
+
+**Tests.** `test_a_peers_last_pose_is_at_the_batch_if_the_contact_ends_just_after_its_last_path`, and `test_a_report_is_at_the_batch_for_a_holder_of_later_path_that_has_heard_no_other`, whose four cases were 6 to 17 mm off before.
