@@ -3,8 +3,9 @@
 The source has the new drive under the id that it will end with, which is the highest.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cache, partial
+from types import MappingProxyType
 from typing import Any, NamedTuple, cast
 
 import numpy as np
@@ -12,10 +13,10 @@ from msgspec.structs import replace
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.evidence import lasts_of
-from driftmap.model.arrays import Floats
-from driftmap.model.beliefs import Evidence
+from driftmap.model.arrays import Floats, Ints
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Measurement, Odometry, Survey
+from driftmap.model.ranges import ranges_of
 from driftmap.model.source import Source, Truth
 from driftmap.virtual.feed import Feed
 from driftmap.virtual.fleet import VirtualFleet
@@ -71,6 +72,7 @@ class Reading(NamedTuple):
 
     auditor: Auditor
     acknowledgements: dict[int, Floats]
+    ends: Mapping[int, int] = MappingProxyType({})  # See `Claims.lack`.
 
 
 class MixUp:
@@ -80,6 +82,7 @@ class MixUp:
         self._fleet, self._new, self._drive = fleet, max(fleet.hosts), drive
         self._disk = type(fleet.hosts[0].disk)()
         self.kept = 0  # How many measurements the two logs share.
+        self.misread: dict[int, Ints] = {}  # By owner: closures that only the second drive can have judged.
         self._receipts = 0
         self._log: list[Measurement] = []
         self._auditor = Auditor(cache(partial(_log_of, cast(Source, self))))
@@ -100,6 +103,7 @@ class MixUp:
 
     def _swap(self) -> None:
         fleet, host = self._fleet, self._fleet.hosts[0]
+        self.misread = self._strangers_closures()
         fleet.restore(0, self._disk)
         self.kept, self._receipts = host.feed.acknowledged + 1, len(host.acknowledgements)
         first, second = (list(fleet.source.measurements(robot)) for robot in (0, self._new))
@@ -107,6 +111,23 @@ class MixUp:
         host.feed = Feed(cast(Source, self), 0)
         host.feed.rewind(self.kept - 1)
         fleet.restart(0)
+
+    def _strangers_closures(self) -> dict[int, Ints]:
+        """By the robots that the first drive never heard of, to pose ids that the second drive has too."""
+        fleet = self._fleet
+        steps = (m for m in fleet.source.measurements(self._new) if isinstance(m, Odometry))
+        poses = {pose for m in steps for pose in (m.from_, m.to)}
+
+        def to_either(owner: int) -> list[int]:
+            closures = (m for m in fleet.source.measurements(owner) if isinstance(m, Closure))
+            return [m.seq for m in closures if m.peer == 0 and m.peer_pose in poses]
+
+        strangers = fleet.hosts.keys() - fleet.engine(0).evidence().included.keys()
+        return {owner: ranges_of(seqs) for owner in strangers if (seqs := to_either(owner))}
+
+    def knows_of_both(self, robot: int) -> bool:
+        """Whether it says that it has dropped a drive."""
+        return bool(self._fleet.status(robot).engine.get("outcasts"))
 
     def _rename(self) -> None:
         fleet, receipts = self._fleet, self._fleet.hosts[0].acknowledgements
@@ -121,16 +142,17 @@ class MixUp:
         del receipts[self._receipts :]
         fleet.restart(self._new)
 
-    def readings(self, evidence: Evidence, first: Auditor) -> Iterator[Reading]:
+    def readings(self, robot: int, first: Auditor) -> Iterator[Reading]:
         """An answer may have either log under robot 0's id, until its robot hears of both. It never mixes.
 
-        `first` is the source's auditor.
+        `first` is the source's auditor. A robot that has dropped the second drive owes none of it.
         """
-        fleet, last = self._fleet, lasts_of(evidence).get(0, -1)
+        fleet, last = self._fleet, lasts_of(self._fleet.engine(robot).evidence()).get(0, -1)
         receipts = fleet.acknowledgements()
         before, after = np.split(receipts[0], [self._receipts - 1])  # The swap itself has a row.
         if last < len(_log_of(fleet.source, 0)) or last >= len(self._log):
-            yield Reading(first, receipts | {0: before})
+            ends = {0: self.kept - 1} if self.knows_of_both(robot) else {}
+            yield Reading(first, receipts | {0: before}, ends)
         if last < len(self._log):
             moved = receipts[self._new] + [0, self.kept]
             rows = np.vstack([np.minimum(before, [np.inf, self.kept - 1]), after, moved])

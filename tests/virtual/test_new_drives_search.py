@@ -1,0 +1,43 @@
+"""What the search excuses while one id names two drives, and what it still requires."""
+
+import numpy as np
+
+from driftmap.engines.clustered.belief.used_before import UsedBefore
+from driftmap.engines.clustered.evidence.lineages import Lineage
+from driftmap.engines.clustered.wire.packed_rows import NO_ROWS
+from driftmap.virtual.aims import new_drives
+from driftmap.virtual.new_drives import MixUp
+from driftmap.virtual.trial import Trial
+
+
+def violation_of(seed):
+    return Trial(new_drives(seed), "clustered").run().violation
+
+
+def test_a_settled_peer_may_lack_a_drive_that_it_has_dropped():
+    assert violation_of(7519) is None
+
+
+def test_but_not_unless_it_says_so(monkeypatch):
+    monkeypatch.setattr(MixUp, "knows_of_both", lambda self, robot: False)
+    assert 'says "settled", but it lacks robot 0\'s' in violation_of(7519).detail
+
+
+def test_a_robot_that_ignores_its_log_is_excused_while_it_is_still_listening():
+    assert violation_of(7700) is None
+
+
+def test_the_search_notices_a_backup_that_falls_with_the_second_drive(monkeypatch):
+    monkeypatch.setattr(Lineage, "inherited", lambda *_: -1)
+    monkeypatch.setattr(UsedBefore, "stranded", lambda *_: NO_ROWS)  # Or the standby would hide it.
+    violation = violation_of(7523)
+    assert violation.check == "shrinks" and "of robot 0" in violation.detail
+
+
+def test_only_a_strangers_closures_to_poses_of_both_drives_may_leave():
+    (trial := Trial(new_drives(7506), "clustered")).fleet.run_until(30.0)
+    [(owner, ranges)] = trial._mix_up.misread.items()
+    log = list(trial.fleet.source.measurements(owner))
+    assert owner == 1 and {log[seq].peer for first, last in ranges for seq in np.arange(first, last + 1)} == {
+        0
+    }
