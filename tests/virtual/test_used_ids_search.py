@@ -14,5 +14,9 @@ def test_the_search_notices_a_first_vehicle_that_yields(monkeypatch):
     assert trial_of(used_ids(1035), "clustered").run().violation.check == "refused"
 
 
+def test_the_first_vehicles_forces_outlast_the_fall_of_the_seconds():
+    assert trial_of(used_ids(9007), "clustered").run().violation is None
+
+
 def test_a_newcomer_that_is_still_catching_up_does_not_mix_its_log_with_the_first():
     assert trial_of(used_ids(2001), "clustered").run().violation is None

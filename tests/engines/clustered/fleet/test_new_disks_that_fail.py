@@ -81,8 +81,18 @@ def test_a_robot_that_ignores_its_log_keeps_the_part_that_stands():
 
 
 @pytest.mark.long
-def test_a_closure_stays_in_the_map_while_its_peers_id_is_in_doubt():
+def test_nothing_but_the_closures_that_were_read_against_the_second_drive_leaves_with_it():
+    """The first drive has no pin for those: see `test_two_worlds.py`."""
     require_no_violation(new_drives(7506))
+
+
+def test_the_second_drives_rejections_keep_no_robot_answering_from_that_drive():
+    require_no_violation(new_drives(7544))
+
+
+@pytest.mark.long
+def test_the_first_drives_ends_outlast_the_fall_of_the_seconds():
+    require_no_violation(new_drives(7701))
 
 
 def test_a_new_drive_that_won_by_a_wrong_clock_while_it_was_off_yields_once_it_measures():
