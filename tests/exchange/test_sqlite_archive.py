@@ -32,6 +32,21 @@ def test_after_a_crash_only_the_missing_records_are_fetched(network, tmp_path):
     assert network.nodes[1].status(network.now_s)["record_bytes"]["new"] < (len(RECORDS) - kept) * 200 + 100
 
 
+def test_dropped_records_stay_out_and_the_rest_agree_with_a_neighbour_that_dropped_them_too(
+    network, tmp_path
+):
+    network.run_until(lambda: network.all_hold(RECORDS), 30)
+    for robot in 0, 1:
+        network.archives[robot].drop(0, 0, set(RECORDS[1::2]))
+    digests = network.archives[0].digests
+    shutil.copytree(tmp_path / "disk", tmp_path / "crashed")
+    for robot in 0, 1:
+        network.start(robot, SqliteArchive(tmp_path / "crashed" / str(robot)))
+    network.run(10)
+    assert [set(network.archives[robot].live()) for robot in (0, 1)] == [set(RECORDS[::2])] * 2
+    assert network.archives[1].digests == digests
+
+
 def test_records_of_every_topic_cross_a_link_and_outlast_a_restart(network, tmp_path):
     records = [Record(0, topic, 1000, 1000, 0, b"body") for topic in range(TOPICS)]
     network.publish(*records)

@@ -76,6 +76,7 @@ class Subject(IntEnum):
     LINEAGE = 10  # A life and a count: which log it has.
     CAMERA = 12  # Nothing: what the owner has found of its camera.
     FORMER = 15  # A checksum: a sum's boundary as it was before it came to need what no neighbour has.
+    HEARSAY = 16  # Another robot's id: its last state that can be placed, if the newest can't.
 
 
 @dataclass(frozen=True, slots=True)

@@ -61,6 +61,12 @@ class MemoryArchive(SpanIndex):
                     return Change([], [])
         return change
 
+    def drop(self, owner: int, topic: int, records: Container[Record]) -> None:
+        """Leaves holes in that owner's streams. A neighbour that still holds one gives it back."""
+        for held in self.held(owner, topic, 0, 2**63 - 1):
+            if held.record in records:
+                self._delete(held)
+
     def forget_replaced(self, count: int, needed: Container[Record] = ()) -> int:
         """The first so many, unless they are needed. Returns how many have gone."""
         kept = [record for record in self.replaced[:count] if record in needed]

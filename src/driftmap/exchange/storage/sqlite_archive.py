@@ -10,8 +10,9 @@ import heapq
 import logging
 import sqlite3
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import suppress
+from math import inf
 from operator import attrgetter
 from pathlib import Path
 
@@ -190,7 +191,7 @@ class SqliteArchive(MemoryArchive):
         self._stops: dict[Source, int] = {}  # Nor a larger `stop`.
         self._entries: list[Held] = []
         self._advanced: dict[Source, int] = {}
-        self._failing = False
+        self._failing = self._must_file = False
         self._ahead: list[Difference] = []  # Written, and yet to be secured.
         self._synced: tuple[
             object, ...
@@ -240,6 +241,12 @@ class SqliteArchive(MemoryArchive):
         if change is not None:
             self._entries.append(new)
         return change
+
+    def drop(self, owner: int, topic: int, records: Container[Record]) -> None:
+        """The journal can't say so, so all that is in memory is filed."""
+        super().drop(owner, topic, records)
+        self._must_file = True
+        self.save()
 
     def advance(self, source: Source, prefix: int) -> None:
         self._touch(*source)
@@ -324,7 +331,7 @@ class SqliteArchive(MemoryArchive):
         return True
 
     def _save_records(self) -> None:
-        if not self._entries and not self._advanced:
+        if not (self._entries or self._advanced or self._must_file):
             self._failing = False
             return
         owners = self._owners_to_file()
@@ -342,7 +349,7 @@ class SqliteArchive(MemoryArchive):
             self._raise_if_damage(error)
             self._failing = True
             return
-        self._failing, self._entries, self._advanced = False, [], {}
+        self._failing, self._must_file, self._entries, self._advanced = False, False, [], {}
         self._page, self._saved_replaced = self._page + 1, self.replaced.copy()
         for owner in owners:
             self._release(owner)
@@ -356,7 +363,7 @@ class SqliteArchive(MemoryArchive):
     def _owners_to_file(self) -> dict[int, None]:
         """The longest waiting, until memory is within its limit and the journal is short."""
         owners: dict[int, None] = {}
-        excess_bytes = self._recent_bytes - RECENT_BYTES
+        excess_bytes = inf if self._must_file else self._recent_bytes - RECENT_BYTES
         for owner, unfiled in self._unfiled.items():
             if excess_bytes <= 0 and self._page - unfiled.first_page < _MOST_PAGES:
                 break

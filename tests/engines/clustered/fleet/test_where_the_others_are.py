@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.wire import terms
-from driftmap.engines.clustered.wire.states import State
+from driftmap.engines.clustered.wire import lineage, terms
+from driftmap.engines.clustered.wire.states import State, life_of
+from driftmap.engines.clustered.wire.topics import HEARSAY_TOPIC, STATE_TOPIC, TESTIMONY_TOPIC
 from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.model.measurements import Sighting
 from driftmap.robot.queries import PosesQuery
@@ -69,16 +70,95 @@ def explorer_behind_a_mapper():
     return table
 
 
-def test_a_newcomer_lists_a_vehicle_whose_last_report_came_without_its_path():
-    table = explorer_behind_a_mapper()
+def until_a_report_has_outrun_its_path(table):
     table.loses = lambda letter: letter.channel == terms.CHANNEL
     while not table.status(1).engine["terms_on_their_way"]:
         table.run_for(0.1)
     table.run_for(0.5)
+    table.loses = lambda letter: False
+    return table
+
+
+def passed_on(table, robot):
+    """The records in its archive that have another robot's state."""
+    live = [record for record in table.hosts[robot].disk.archive.live() if record.body]
+    old = [x for x in live if x.topic == TESTIMONY_TOPIC and lineage.Testimony.from_bytes(x.body).state]
+    return old + [record for record in live if record.topic == HEARSAY_TOPIC]
+
+
+def test_a_newcomer_lists_a_vehicle_whose_last_report_came_without_its_path():
+    table = until_a_report_has_outrun_its_path(explorer_behind_a_mapper())
     table.kill(1)
     table.heal()
     table.run_for(10)
     assert 1 in others(table, 3), "the vehicle is not listed"
+
+
+def test_one_holder_passes_such_a_report_on_until_the_vehicle_is_back():
+    table = until_a_report_has_outrun_its_path(explorer_behind_a_mapper())
+    table.heal()
+    table.isolate(1)
+    table.run_for(15)
+    assert [len(passed_on(table, robot)) for robot in (0, 2, 3)] == [1, 1, 1]
+    table.heal()
+    table.run_for(15)
+    assert [passed_on(table, robot) for robot in table.up] == [[]] * 4
+
+
+@pytest.mark.parametrize("from_s", [62, 75])  # A solve follows the report at once, or is some way off.
+def test_nothing_is_passed_on_where_the_map_has_the_reports_tags(from_s):
+    later = [replace(m, t=m.t + 30) for m in drive(2, 1400, seed=1, step_m=0.05, spacing_m=4.0)]
+    table = Table({0: renumbered([PRIOR, *drive(2, 500, step_m=0.15, spacing_m=4.0)]), 1: later, 2: []})
+    table.run_until(from_s)
+    until_a_report_has_outrun_its_path(table).kill(1)
+    table.run_for(15)
+    assert passed_on(table, 2) == []
+    assert others(table, 2)[1]["id"] > 700
+
+
+def with_testimonies_of_release_0_6():
+    """Each holder has passed on every state of the explorer's but the last, which can't be placed."""
+    table = until_a_report_has_outrun_its_path(explorer_behind_a_mapper())
+    table.isolate(1)
+    *earlier, _ = (x for x in table.records if (x.owner, x.topic) == (1, STATE_TOPIC) and x.first)
+    life, newest = life_of(earlier[-1].first), State.from_bytes(earlier[-1].body, with_where=True)
+    last = max(newest.marks)
+    states = [newest._replace(marks={seq: seq % 7}) for seq in range(last - 20, last)] + [newest]
+    said = [lineage.Testimony(1, life, max(x.marks.items()), x.to_bytes()) for x in states]
+    for robot in 0, 2:
+        table.engine(robot)._pass_on_words = lambda *_: None
+        table.engine(robot)._testify(said)
+        table.give(robot, [])
+    table.run_for(8)
+    assert len(passed_on(table, 0)) == len(passed_on(table, 2)) == 42
+    return table
+
+
+def test_an_upgrade_drops_old_hearsay_for_good_and_loses_no_vehicle():
+    table = with_testimonies_of_release_0_6()
+    before = others(table, 2)[1]["id"]
+    for robot in 0, 1, 2:
+        table.kill(robot)
+    for robot in 0, 2:
+        table.lose_notes(robot)
+        table.restart(robot)
+    table.heal()
+    table.run_for(20)
+    assert [others(table, robot)[1]["id"] for robot in (0, 2, 3)] == [before] * 3
+    assert all(len(passed_on(table, robot)) <= 4 for robot in (0, 2, 3))
+
+
+def test_an_upgrade_keeps_all_that_is_said_of_a_robot_with_two_logs():
+    table = with_testimonies_of_release_0_6()
+    table.heal(1)
+    table.wipe(1)
+    table.restart(1)
+    table.run_for(20)
+    before = set(passed_on(table, 2))
+    table.isolate(2)
+    table.reboot(2)
+    assert set(passed_on(table, 2)) == before
+    assert len(before) >= 42
 
 
 def test_a_vehicle_stays_listed_through_any_number_of_such_reports_and_a_restart(monkeypatch):

@@ -151,6 +151,15 @@ class Shared:
     def is_pinned(self, robot: int, seq: int) -> bool:
         return self._raw.is_pinned(robot, seq)
 
+    def has_variables(self, robot: int, pose: int | None, tags: Sequence[int]) -> bool:
+        """Whether a record brings that pose of that robot's, and sums or raw path name all those tags."""
+        unnamed = np.array([tag for tag in tags if tag not in self._raw.landmarks], dtype=np.int64)
+        return (pose is None or self._raw.brings(robot, pose)) and bool(self._holdings.holds(unnamed).all())
+
+    @property
+    def outcasts(self) -> frozenset[int]:
+        return self._holdings.outcasts
+
     def setbacks(self, robot: int) -> int:
         own = self._delivery.forgotten if robot == self._robot else 0
         return self._holdings.setbacks + self._raw.terms_gone[robot] + own

@@ -1,35 +1,90 @@
 """Passes on where an absent robot last was, if its newest report can't be placed.
 
-A report may get here without the path that it hangs from, and it replaces the one before in every archive.
-Whoever heard that one goes on using it. One of them floods it, so that a newcomer lists the robot too.
+A report may get here without the tags or the pin that it hangs from, and it replaces the one before in every
+archive. Whoever has placed an earlier one goes on using that. One of them floods it, so that a newcomer lists
+the robot too. A holder has at most one such record for each robot, and withdraws it once the newest report
+can be placed, or another holder's record is as good.
 """
 
-from collections.abc import Iterable
+from collections import defaultdict
 from math import inf
 
-from driftmap.engines.clustered.answers.peers import Word
+from driftmap.engines.clustered.answers.peers import Heard, Word, pin_of
+from driftmap.engines.clustered.contract import Draft, Subject
 from driftmap.engines.clustered.evidence.relics import wait_for_turn_s
+from driftmap.engines.clustered.evidence.shared import Shared
 from driftmap.engines.clustered.sums.company import Company
-from driftmap.engines.clustered.wire.lineage import Testimony
-from driftmap.engines.clustered.wire.states import State
+from driftmap.engines.clustered.wire.hearsay import PassedOn
+from driftmap.engines.clustered.wire.lineage import name_of
+from driftmap.model.messages import Change
 
 
 class Hearsay:
-    def __init__(self) -> None:
-        self._since_s: dict[bytes, float] = {}  # By the state with such a report.
+    def __init__(self, robot: int, heard: Heard) -> None:
+        self._robot, self._heard = robot, heard
+        self._flooded: defaultdict[int, dict[int, Word]] = defaultdict(dict)  # By robot, and then by holder.
+        self._own: set[int] = set()  # The robots of which this one has a record.
+        self._due_s: dict[int, float] = {}  # By robot: when this one's turn comes.
         self.wake_s = inf
 
-    def step(self, replaced: Iterable[Word], company: Company, now_s: float) -> list[Testimony]:
-        """It is given the reports in use that no record has. Returns those whose turn has come."""
-        is_heard = company.in_sync and len(company.hops) > 1
-        words = [*replaced] if is_heard else []
-        self._since_s = {word.body: self._since_s.get(word.body, now_s) for word in words}
-        wait_s = wait_for_turn_s(company) if words else 0.0
-        due_s = {body: since_s + wait_s for body, since_s in self._since_s.items()}
-        self.wake_s = min((when_s for when_s in due_s.values() if now_s < when_s), default=inf)
-        return [_testimony(word) for word in words if now_s >= due_s[word.body]]
+    def absorb(self, change: Change) -> None:
+        """Of the records that have hearsay, the robot's own included."""
+        for record in (record for record in change.removed if record.body):
+            self._flooded[record.first].pop(record.owner, None)
+            self._note(record.first)
+        for record in (record for record in change.added if record.body):
+            if word := self._heard.add_earlier(record.first, *PassedOn.from_bytes(record.body)):
+                self._flooded[record.first][record.owner] = word
+                self._note(record.first)
 
+    def _note(self, robot: int) -> None:
+        self._heard.changed.add(robot)
+        (self._own.add if self._robot in self._flooded[robot] else self._own.discard)(robot)
 
-def _testimony(word: Word) -> Testimony:
-    mark = max(State.from_bytes(word.body).marks.items(), default=None)
-    return Testimony(word.robot, word.life, mark, word.body)
+    def step(self, shared: Shared, company: Company, now_s: float) -> list[Draft]:
+        """It looks only at absent robots of which there is news, and at those whose turn has come."""
+        if not (company.in_sync and len(company.hops) > 1):
+            self.wake_s = inf
+            return []
+        changed, drafts = self._heard.changed, []
+        due = {robot for robot, due_s in self._due_s.items() if now_s >= due_s}
+        for robot in sorted(changed.difference(company.hops) | (changed & self._own) | due):
+            is_absent, own = robot not in company.hops, self._flooded[robot].get(self._robot)
+            placed = self._heard.placed(robot) if is_absent else None
+            if placed and self._is_wanted(placed, shared) and not (own and own.said.pose >= placed.said.pose):
+                changed.discard(robot)
+                if now_s >= self._due_s.setdefault(robot, now_s + wait_for_turn_s(company)):
+                    body = PassedOn(placed.life, placed.body).to_bytes()
+                    drafts.append(Draft(Subject.HEARSAY, robot, robot, body))
+                    del self._due_s[robot]
+                continue
+            (changed.discard if is_absent else changed.add)(robot)  # It is looked at again when it leaves.
+            self._due_s.pop(robot, None)
+            if own and not self._is_wanted(own, shared, is_flooded=True):
+                drafts.append(Draft(Subject.HEARSAY, robot, robot, b""))
+        self.wake_s = min(self._due_s.values(), default=inf)
+        return drafts
+
+    def _is_wanted(self, word: Word, shared: Shared, is_flooded: bool = False) -> bool:
+        """Of two records with one pose, that of the lower id stays."""
+        if name_of(word.robot, word.life) in shared.outcasts or not self._is_stranded(word, shared):
+            return False
+        rank = word.said.pose, -self._robot if is_flooded else -inf
+        return not any(
+            (rival.said.pose, -holder) > rank
+            for holder, rival in self._flooded[word.robot].items()
+            if holder != self._robot
+            and name_of(rival.robot, rival.life) not in shared.outcasts
+            and not self._heard.is_refused(rival)
+        )
+
+    def _is_stranded(self, word: Word, shared: Shared) -> bool:
+        """Whether a state has replaced that word's, and has come without what its own word hangs from.
+
+        The last solve may be minutes old. On known ground the next would place that word without its path.
+        """
+        newest, seq = self._heard.uncovered(word.robot, word.life)
+        if not newest or newest.body == word.body or shared.covers(word.robot, [seq])[0]:
+            return False
+        pin, tags = pin_of(newest.said), newest.said.tags[: len(newest.said.seen)]
+        return self._heard.is_refused(newest) or not shared.has_variables(word.robot, pin, tags)

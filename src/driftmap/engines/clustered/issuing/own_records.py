@@ -13,7 +13,7 @@ from driftmap.model.messages import Change, Record
 from driftmap.model.spans import NetChange, Spans
 
 ECHO_WAIT_S = 3.0  # The exchange hands a record back at once, unless it holds a higher one.
-_MERGED, _LAST = (Subject.PIECE, Subject.CONDITIONAL, Subject.SINGLE, Subject.TERM), 2**63
+_MERGED, _LAST = (Subject.PIECE, Subject.CONDITIONAL, Subject.SINGLE, Subject.TERM, Subject.HEARSAY), 2**63
 
 
 class OwnRecords:

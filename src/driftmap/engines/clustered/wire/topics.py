@@ -20,6 +20,7 @@ def dimension_of_topic(topic: int) -> int:
 STATE_TOPIC = topic_of(Subject.STATE, 2)
 LINEAGE_TOPIC = topic_of(Subject.LINEAGE, 2)
 TESTIMONY_TOPIC = LINEAGE_TOPIC + 1  # Neither has a dimension.
+HEARSAY_TOPIC = topic_of(Subject.HEARSAY, 2)  # Nor has this.
 INHERITED_TOPICS = topic_of(Subject.INHERITED, 2), topic_of(Subject.INHERITED, 3)
 RELIC_TOPICS = topic_of(Subject.RELIC, 2), topic_of(Subject.RELIC, 3)
 FORMER_TOPICS = topic_of(Subject.FORMER, 2), topic_of(Subject.FORMER, 3)
