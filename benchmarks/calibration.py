@@ -3,7 +3,8 @@
     python benchmarks/calibration.py [--seeds N] [--dimensions 2 3] [--spacings 8 25] [--sensors drawn ...]
 
 A row pools the tags and poses of every robot's final answer. `drawn` gives each robot its own errors, with
-sigmas of 1% and 0.1°/s, and `fleet` gives them all those errors.
+sigmas of 1% and 0.1°/s, and `fleet` gives them all those errors. `askew` turns each camera by a sigma of 1.7°
+about every axis.
 """
 
 import argparse
@@ -25,6 +26,7 @@ SENSORS: dict[str, dict[str, float]] = {
     "sound": {},
     "drawn": {"noise.odometry_scale_spread": 0.01, "noise.heading_bias_spread": 0.00175},
     "fleet": {"noise.odometry_scale": 1.01, "noise.heading_bias": 0.00175},
+    "askew": {"noise.camera_spread": 0.03},
 }
 
 

@@ -30,6 +30,7 @@ class Wheels:
     scale: float = 1.0
     bias_deg_s: float = 0.0  # Of the heading.
     tipping_deg_s: tuple = (0.0, 0.0)  # The bias of roll and pitch.
+    askew_rad: tuple = ()  # As a camera's.
     slip: Callable = lambda t, step: None  # Gives a false step in place of the true one, or None.
 
 
@@ -47,6 +48,7 @@ class Camera:
     roughness: float = 1.0
     scale: float = 1.0
     lag_poses: int = 0
+    askew_rad: tuple = ()  # Its turn from where it is taken to be: about z, or in 3D a rotation vector.
 
 
 @dataclass(frozen=True)
@@ -229,7 +231,8 @@ class Mine:
 
     def _step(self, robot, pose, wheels, hz):
         group, t = self.group, self.times[robot][pose]
-        step = group.between(*self.poses[robot][pose - 1 : pose + 1])
+        ends = self.poses[robot][pose - 1 : pose + 1]
+        step = group.between(*(self._turned(x, wheels.askew_rad) if wheels.askew_rad else x for x in ends))
         grown = np.multiply(wheels.growth, np.linalg.norm(step[: group.dim]))
         sigma_m, sigma_rad = np.add([wheels.sigma_m, wheels.sigma_rad], grown).tolist()
         step[: group.dim] *= wheels.scale
@@ -246,7 +249,9 @@ class Mine:
 
     def _look(self, robot, pose, camera):
         group, t = self.group, self.times[robot][pose]
-        local = group.to_local(self.poses[robot][max(pose - camera.lag_poses, 0)], self.tags_at(t))
+        stand = self.poses[robot][max(pose - camera.lag_poses, 0)]
+        stand = self._turned(stand, camera.askew_rad) if camera.askew_rad else stand
+        local = group.to_local(stand, self.tags_at(t))
         ranges_m, bearings = np.linalg.norm(local, axis=1), np.arctan2(local[:, 1], local[:, 0])
         in_view = (ranges_m > 0.5) & (ranges_m < camera.reach_m) & (abs(bearings) <= camera.field_rad / 2)
         for tag in np.flatnonzero(in_view).tolist():

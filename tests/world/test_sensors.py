@@ -147,3 +147,25 @@ def test_radio_settings_link_every_pair_of_a_data_set(tmp_path):
 def test_a_radio_setting_that_a_recording_cannot_take_is_named(recording, key, message):
     with pytest.raises(InputError, match=message):
         open_source(recording, overrides={key: "50"})
+
+
+@pytest.mark.parametrize("dimension", [2, 3])
+def test_cameras_are_turned_by_the_angles_that_are_set_and_drawn(dimension):
+    exact = {"noise__understated": 0, "dimension": dimension, "robots": 40, "duration_s": 1}
+    group, turn = GROUPS[dimension], [0.01, -0.03, 0.05][6 - 2 * dimension :]
+    angles = dict(
+        zip(["noise__camera_yaw", "noise__camera_pitch", "noise__camera_roll"], turn[::-1], strict=False)
+    )
+    true, turned, drawn = (
+        np.array([m.value for _, m in of_kind(demo(**exact, **more), Sighting)])
+        for more in ({}, angles, {"noise__camera_spread": 0.02})
+    )
+    camera = group.exp(np.append(np.zeros(dimension), turn))
+    assert group.from_local(camera, group.cartesian(turned)) == pytest.approx(group.cartesian(true), abs=1e-6)
+    assert drawn[:, 0] == pytest.approx(true[:, 0], abs=1e-8)
+    assert np.sin(drawn[:, 1] - true[:, 1]).std() == pytest.approx(0.02, rel=0.3)
+
+
+def test_a_camera_cannot_tip_in_the_plane():
+    with pytest.raises(InputError, match=r"noise\.camera_pitch: .* dimension = 3"):
+        demo(noise__camera_pitch=0.02)

@@ -3,7 +3,8 @@
 Owners state the part b of η that their own paths show to be error, and that moves the map by Σ b. They can't
 see a stretch that wheels and camera share, nor anything where there are no tags. So each robot with raw path
 or with strained sums of its own has a stretch, a wheel scale and a gyro bias as unknowns, as has the fleet.
-Sensors may change between drives, so the most strained drives have those too.
+Sensors may change between drives, so the most strained drives have those too. Path that its owner can't fit
+has a bias on every other axis as well: of roll and pitch, and of its mounts (see `mounts`).
 
 With O their offsets in the claims' coordinates, they move the map by M = Σ Jᵀ Λ O, and have the information
 Oᵀ Λ O − Oᵀ Λ J M. Their spread is chosen by the marginal likelihood, and is nil unless another wins by a
@@ -21,6 +22,7 @@ from scipy.sparse import csr_array
 from driftmap.gaussian import regular, tables
 from driftmap.gaussian.calibration import (
     GYRO,
+    MOUNT,
     STRETCH,
     TILT,
     WHEELS,
@@ -40,17 +42,21 @@ from driftmap.outliers.calibration_trial import testimony
 from driftmap.outliers.gating.noise import overall_scale
 from driftmap.outliers.keyframe_errors import errors_in
 from driftmap.outliers.lone_sightings import true_variances
+from driftmap.outliers.mounts import MountClaim, Mounts, Turns
 from driftmap.outliers.own_sums import OwnSums
 from driftmap.outliers.stated_errors import Admitted, admitted
 from driftmap.outliers.structure.drives import drives_of
 from driftmap.outliers.tilt_offsets import Lean, Leaning, unheeded
 
-_KINDS = 3  # A stretch, the wheels' scale and the gyro's bias.
+# The kinds of unknown, each with one spread. Every set has the first three. See `mounts` for the last.
+_STRETCH, _WHEELS, _YAW, _TIPPING, _ASKEW, _CAMERA_SCALE, _DOUBT = range(7)
+_USUAL, _KINDS = 3, 7
 _SPREADS = 0.0, 0.125, 0.35, 1.0  # Of the errors, over the likely ones.
 _LONE_SPREAD = 2.8  # One robot may be further off than a fleet is.
 _PRICE = gate(1, 1e-3)  # In χ², for each kind of error that is not nil.
 # Each robot's unknowns cost three solves. Beyond so many slots, the least strained have none.
 _MOST_SLOTS, _FEWEST_ROBOTS, _MOST_ROBOTS = 100_000, 3, 32
+_MOST_UNMEASURED, _MOST_MOUNTS = 8, 16  # With unknowns of the later kinds.
 _MOST_DRIVES = 3  # With unknowns of their own besides.
 _SAMPLES = 128  # Their sigmas are good to 6%.
 _WAVES, _PLACE_M = 4, 50.0  # A robot's part of a sum is much the same over that distance.
@@ -91,6 +97,7 @@ class Correction(NamedTuple):
     stretches: Floats  # By claim. A factor's is among its offsets too.
     bias: Floats  # By row of the tables.
     variances: dict[int, float]  # By claim: of the lone sightings that are noisier than they state.
+    doubts: Floats  # By coordinate of the factors: columns of offsets that may well be left. Often none.
     is_jitter_noise: bool = False
 
 
@@ -102,6 +109,16 @@ class _Stated(NamedTuple):
     likely: Floats  # The offsets of a likely error of each kind.
     known: Floats  # Those of the errors that the owner has found.
     bias: Floats  # And any η that it states in their place.
+    tipping: Floats  # The offsets of a likely bias of roll and of pitch.
+    mounts: Mounts
+
+
+class _Unknowns(NamedTuple):
+    offsets: Floats  # In the factors.
+    kinds: Ints
+    sets: Ints  # The fleet's is 0. The usual unknowns come first, set by set.
+    robots: Ints  # By set, after the fleet's.
+    of_mounts: Ints  # For an askew mount its axis, for a doubt the index of its mount, and else -1.
 
 
 class _Seen(NamedTuple):
@@ -109,8 +126,8 @@ class _Seen(NamedTuple):
 
     information: Floats
     scores: Floats
-    robots: Ints  # By set of unknowns, after the fleet's.
-    is_unfitted: Bools
+    unknowns: _Unknowns
+    is_unfitted: Bools  # By set, after the fleet's.
     is_shown: bool
 
 
@@ -150,17 +167,27 @@ class Miscalibration:
         bias += sum(self._pull(each[:, :1])[:, 0] for each in stretched)
         force = solution.point.force * self._used + bias
 
-        # Only stretches have offsets in the tables: the fleet's, which is first, and the suspects'.
+        # The offsets in the tables are of the fleet's stretch, the suspects', and last of any leans.
         most = int(np.clip(_MOST_SLOTS // self._jacobian.shape[1], _FEWEST_ROBOTS, _MOST_ROBOTS))
         suspects = sums.suspects()[:most]
-        offsets, robots = _unknowns(stated, of_factors, force[:first], most, suspects)
+        usual = _usual_unknowns(stated, of_factors, force[:first], most, suspects)
+        self._unmeasured = _unmeasured(problem, owned)
+        unknowns = _with_other_axes(usual, stated, of_factors, self._unmeasured, most)
+        leans = stated.mounts.leans(self._jacobian)
+        unknowns = _with_doubts(unknowns, stated.mounts, force[:first], most, leans.shape[1])
+        offsets, robots = unknowns.offsets, unknowns.robots
         pulls, of_tables = of_factors @ offsets, self._pull(lengths[:, None])[:, 0]
         loads = np.column_stack([self._jacobian[:first].T @ pulls, self._jacobian.T @ bias])
         loads[:, 0] += self._jacobian.T @ of_tables
-        at, weights, strains = _KINDS * (1 + np.arange(len(suspects))), bias[:0], bias[:0]
+        at, weights, strains = _USUAL * (1 + np.arange(len(suspects))), bias[:0], bias[:0]
         if len(suspects):
             of_sums, weights, strains = sums.stretched(suspects)
             loads[:, at] += self._jacobian[first:].T @ of_sums
+        last, of_leans = (
+            np.arange(len(unknowns.kinds) - leans.shape[1], len(unknowns.kinds)),
+            self._pull(leans),
+        )
+        loads[:, last] += self._jacobian.T @ of_leans
         moves = solution.sigma.times(loads)
         information = offsets.T @ pulls - (loads.T @ moves)[:-1, :-1]
         scores = (self._jacobian.T @ force @ moves)[:-1] - force[:first] @ offsets
@@ -169,14 +196,17 @@ class Miscalibration:
         for pair in (at, at), (0 * at, at), (at, 0 * at):
             information[pair] += weights
         scores[at] -= strains
+        information[np.ix_(last, last)] += leans.T @ of_leans
+        scores[last] -= force @ leans
         if (later := _of_hindsights(solution, flaws[:, 0]) * self._used).any():
-            scores[::_KINDS] -= self._jacobian.T @ later @ moves[:, :-1:_KINDS]
+            of_stretch = np.flatnonzero(unknowns.kinds == _STRETCH)
+            scores[of_stretch] -= self._jacobian.T @ later @ moves[:, of_stretch]
             scores[0] += lengths @ later
         noise = max(noise, owned.lasting)  # Its slow swings would pass for errors.
         self._seen = _Seen(
             information / noise,
             scores / noise,
-            robots,
+            unknowns,
             np.isin(robots, _unfitted(problem, owned)),
             owned.is_sure or bool(stretched),
         )
@@ -190,10 +220,10 @@ class Miscalibration:
         is_tested = lineariser.verticals and (problem.anchor[solution.inside] == 0).sum() > 1
         self._lean = lean = self._leaning(0).shown() if is_tested else None
         self.correction = self._correction(means)
-        self._means, self._robots = means, robots
+        self._means, self._root, self._unknowns = means, root, unknowns
         self.is_inferred = bool(means.any())  # Some of it rests on other claims, and on no owner's word.
         self.is_unvouched = bool(
-            (np.abs(means) > _leeway(owned.eras, robots)).any()
+            (np.abs(means) > _leeway(owned.eras, unknowns)).any()
         )  # Beyond owners' own doubt.
         # By slot: how far that has moved the solution, and then a root of the covariance of that.
         self.moves = np.column_stack([moves @ np.append(means, 1), moves[:, :-1] @ root])
@@ -260,8 +290,25 @@ class Miscalibration:
 
     def stretch_of(self, robot: int | None) -> float:
         """The share by which its path seems too long, besides any that it has published."""
-        own = self._means[_KINDS::_KINDS][self._robots == robot][:1]
-        return float(self._means[0] + own.sum()) * STRETCH
+        return float(self._means[self._counts_for(robot, _STRETCH)].sum()) * STRETCH
+
+    def mount_of(self, robot: int | None) -> Floats:
+        """The turn of its camera against its odometry, if it can't fit that itself."""
+        group, at = self._solution.problem.group, self._counts_for(robot, _ASKEW)
+        likely = likely_errors(group)[MOUNT[group.dim]]
+        at &= robot in self._unmeasured and self._stated.mounts.is_sighted[self._stated.robot == robot].any()
+        return np.bincount(self._unknowns.of_mounts[at], self._means[at], len(likely)) * likely
+
+    def turns_of(self, robot: int | None) -> Turns | None:
+        """Of the poses that its camera places, if it has published a mount."""
+        is_doubt, errors = self._unknowns.kinds == _DOUBT, np.column_stack([self._means, self._root])
+        labels = self._unknowns.of_mounts[is_doubt]
+        return self._stated.mounts.turns_of(robot, labels, errors[is_doubt], self.moves[:, : errors.shape[1]])
+
+    def _counts_for(self, robot: int | None, kind: int) -> Bools:
+        """The unknowns of that kind which are the fleet's, or for all of its drives."""
+        _, kinds, sets, robots, _ = self._unknowns
+        return (kinds == kind) & np.isin(sets, [0, *(1 + np.flatnonzero(robots == robot)[:1])])
 
     def _tried(self, anchors: Ints) -> tuple[Floats, Floats] | None:
         """As `_posterior`. None unless it explains more witnesses than it has unknowns to do so with."""
@@ -284,6 +331,7 @@ class Miscalibration:
             stretches * STRETCH,
             self._row_bias + bias,
             self._variances,
+            self._stated.mounts.doubts,
             self._solution.is_jitter_noise,
         )
 
@@ -396,13 +444,10 @@ def _stretched(
     return offsets * stretch.share / STRETCH
 
 
-def _unknowns(
+def _usual_unknowns(
     stated: _Stated, information: csr_array, force: Floats, most: int, suspects: Ints
-) -> tuple[Floats, Ints]:
-    """Their offsets in the factors, and whose they are.
-
-    The fleet's come first, then the suspects' and other robots', and then those of each drive of several.
-    """
+) -> _Unknowns:
+    """The fleet's come first, then the suspects' and other robots', then those of each drive of several."""
     own, pulls = stated.likely, (force[:, None], information @ stated.likely)
 
     def by_strain(labels: Ints) -> Ints:
@@ -419,7 +464,53 @@ def _unknowns(
     robots, counts = np.unique(stated.robot[drives], return_counts=True)
     drives = drives[np.isin(stated.robot[drives], np.intersect1d(chosen, robots[counts > 1]))][:_MOST_DRIVES]
     parts = [*(stated.robot == chosen[:, None]), *(stated.drive == stated.drive[drives, None])]
-    return np.hstack([own, *(own * part[:, None] for part in parts)]), np.append(chosen, stated.robot[drives])
+    offsets = np.hstack([own, *(own * part[:, None] for part in parts)])
+    sets, kinds = np.divmod(np.arange(offsets.shape[1]), _USUAL)
+    return _Unknowns(offsets, kinds, sets, np.append(chosen, stated.robot[drives]), np.full(len(sets), -1))
+
+
+def _with_other_axes(
+    usual: _Unknowns, stated: _Stated, information: csr_array, unmeasured: Ints, most: int
+) -> _Unknowns:
+    """For those robots together, and for the most strained of them, where path would feel a likely error."""
+    if not len(unmeasured):
+        return usual
+    own = np.hstack([stated.tipping, stated.mounts.askew]) * np.isin(stated.robot, unmeasured)[:, None]
+    count = stated.mounts.askew.shape[1] // 2
+    axes = np.append(np.full(stated.tipping.shape[1], -1), np.tile(np.arange(count), 2))
+    firsts = np.sort(np.unique(usual.robots, return_index=True)[1])
+    sets = 1 + firsts[np.isin(usual.robots[firsts], unmeasured)][: min(most, _MOST_UNMEASURED)]
+    offsets = np.hstack([own, *(own * (stated.robot == x)[:, None] for x in usual.robots[sets - 1])])
+    sets, axes = np.append(0, sets).repeat(len(axes)), np.tile(axes, 1 + len(sets))
+    is_felt = (offsets * (information @ offsets)).sum(axis=0) > 1
+    kinds = np.where(axes < 0, _TIPPING, _ASKEW)
+    return _joined(usual, offsets[:, is_felt], kinds[is_felt], sets[is_felt], axes[is_felt])
+
+
+def _with_doubts(others: _Unknowns, mounts: Mounts, force: Floats, most: int, leans: int) -> _Unknowns:
+    """For the most strained of the published mounts, and for so many leans of the sums."""
+    if not mounts.published:
+        return others
+    offsets, labels = mounts.most_strained(force, min(most, _MOST_MOUNTS))
+    offsets, labels = np.pad(offsets, ((0, 0), (0, leans))), np.append(labels, np.full(leans, -1))
+    return _joined(others, offsets, np.full(len(labels), _DOUBT), 0 * labels, labels)
+
+
+def _joined(first: _Unknowns, offsets: Floats, kinds: Ints, sets: Ints, of_mounts: Ints) -> _Unknowns:
+    return _Unknowns(
+        np.hstack([first.offsets, offsets]),
+        np.append(first.kinds, kinds),
+        np.append(first.sets, sets),
+        first.robots,
+        np.append(first.of_mounts, of_mounts),
+    )
+
+
+def _unmeasured(problem: Problem, owned: Admitted) -> Ints:
+    """The robots whose path is all raw, and has too few tags for their own fits to say much."""
+    fitted = {x.name[0] for x in problem.claims if x.kind is Kind.CONDITIONAL or isinstance(x, MountClaim)}
+    eras = ((robot, own) for robot, own in owned.eras.items() if robot not in fitted)
+    return ints(robot % 2**63 for robot, own in eras if min(x.yaw_sigma for x in own) >= _MEASURED)
 
 
 def _unfitted(problem: Problem, owned: Admitted) -> Ints:
@@ -432,10 +523,11 @@ def _unfitted(problem: Problem, owned: Admitted) -> Ints:
     )
 
 
-def _leeway(eras: dict[int, list[Calibration]], robots: Ints) -> Floats:
-    """By unknown: how far an owner that has measured its gyro's bias may be off in that."""
+def _leeway(eras: dict[int, list[Calibration]], unknowns: _Unknowns) -> Floats:
+    """By unknown: how far an owner that has measured its gyro's bias or its mount may be off in that."""
     sigmas = {robot: x.yaw_sigma for robot, (x, *_) in eras.items() if x.yaw_sigma < _MEASURED}
-    return np.kron([0.0, *(sigmas.get(robot, 0.0) for robot in robots.tolist())], [0.0, 0.0, _PRICE**0.5])
+    by_set = np.array([0.0, *(sigmas.get(robot, 0.0) for robot in unknowns.robots.tolist())])
+    return (by_set[unknowns.sets] * (unknowns.kinds == _YAW) + (unknowns.kinds == _DOUBT)) * _PRICE**0.5
 
 
 def _posterior(seen: _Seen) -> tuple[Floats, Floats]:
@@ -444,23 +536,24 @@ def _posterior(seen: _Seen) -> tuple[Floats, Floats]:
     Unless an owner has shown an error, cameras agree with wheels. A stretch then takes an error in both.
     Where an owner can't compare them, a stretch less the wheels' scale is one error too: the camera's.
     """
-    information, scores, robots, is_unfitted, is_shown = seen
+    information, scores, (_, kinds, sets, robots, _), is_unfitted, is_shown = seen
     if not (np.isfinite(information).all() and np.isfinite(scores).all()):
         return np.zeros(len(scores)), np.empty((len(scores), 0))
-    sets, kinds = np.divmod(np.arange(len(scores)), _KINDS)
     cameras, units = 1 + np.flatnonzero(is_unfitted), np.eye(len(scores))
-    lift = np.hstack([units, units[:, _KINDS * cameras] - units[:, _KINDS * cameras + 1]])
-    sets, kinds = np.append(sets, cameras), np.append(kinds + _KINDS * (sets > 0), 0 * cameras + 2 * _KINDS)
-    prices = _PRICE * np.append(np.tile([1 if is_shown else 2, 1, 1], 2), 1)
+    lift = np.hstack([units, units[:, _USUAL * cameras] - units[:, _USUAL * cameras + _WHEELS]])
+    sets, kinds = np.append(sets, cameras), np.append(kinds, 0 * cameras + _CAMERA_SCALE)
+    kinds, prices = kinds + _KINDS * (is_own := sets > 0), np.full(2 * _KINDS, _PRICE)
+    prices[_STRETCH::_KINDS] *= 1 if is_shown else 2
     values, axes = np.linalg.eigh((information + information.T) / 2)
     axes, values = axes[:, values > 0], values[values > 0]  # A score with no information would run away.
     information, scores = lift.T @ (axes * values) @ axes.T @ lift, axes @ (scores @ axes) @ lift
     cost, means, root = _likeliest(information, scores, kinds, prices)
-    if means[_KINDS:].any() and (count := len(np.unique(robots))) > 1:
+    if means[is_own].any() and (count := len(np.unique(robots))) > 1:
         # Peers that agree are hardly off alike, so one robot may be to blame, if no other would do.
-        gains, whose = (scores**2 / (1 + information.diagonal()))[_KINDS:], robots[sets[_KINDS:] - 1]
+        gains, whose = (scores**2 / (1 + information.diagonal()))[is_own], robots[sets[is_own] - 1]
         is_blamed = whose == whose[gains.argmax()]
-        is_free = np.append([True] * _KINDS, is_blamed)
+        is_free = ~is_own
+        is_free[is_own] = is_blamed
         alone, *found = _likeliest(
             information * np.outer(is_free, is_free),
             scores * is_free,
@@ -476,8 +569,9 @@ def _posterior(seen: _Seen) -> tuple[Floats, Floats]:
 def _likeliest(
     information: Floats, scores: Floats, kinds: Ints, prices: Floats, tried: Sequence[float] = _SPREADS
 ) -> tuple[float, Floats, Floats]:
-    """The same, after their cost."""
-    spreads, is_changed = np.zeros(len(prices)), np.eye(len(prices), dtype=bool)
+    """The same, after their cost. An owner's doubts are as large as it says."""
+    each = np.eye(len(prices), dtype=bool)
+    spreads, is_changed = 1.0 * each[_DOUBT], each[np.setdiff1d(kinds, _DOUBT)]
     while True:  # One kind at a time.
         cases = np.vstack([spreads, *(np.where(is_changed, spread, spreads) for spread in tried)])
         sigmas = cases[:, kinds]
@@ -494,7 +588,8 @@ def common_correction(problem: Problem) -> Correction | None:
     if not ((owned := admitted(problem)).is_common or owned.lasting > 1):
         return None
     stated = _stated(problem, np.zeros(problem.first_row), owned)
-    return Correction(stated.known, stated.bias, np.zeros(len(problem.claims)), owned.flaws[:, 0], {})
+    stretches = np.zeros(len(problem.claims))
+    return Correction(stated.known, stated.bias, stretches, owned.flaws[:, 0], {}, stated.mounts.doubts)
 
 
 def unstated_noise(problem: Problem, is_jitter_noise: bool) -> dict[int, float]:
@@ -550,6 +645,10 @@ def _stated(problem: Problem, d: Floats, owned: Admitted) -> _Stated:
             if factor.bias is not None:
                 bias[starts[n] : starts[n + 1]] = factor.bias
     offsets[runs(starts, ints(given))] = np.concatenate([offsets[:0], *given.values()])
+    mounts = Mounts(problem, is_step, offsets[:, MOUNT[dim]])
     known = np.einsum("nk,nk->n", offsets, owned.errors[claim_of])
-    kinds = np.column_stack([stretch * STRETCH, (offsets * likely)[:, [WHEELS, YAW]]])
-    return _Stated(robot, drives_of(problem)[problem.anchor[claim_of]], kinds, known, bias)
+    known = mounts.with_turns(known, owned.errors[:, MOUNT[dim]])
+    offsets = offsets * likely
+    kinds, drives = np.column_stack([stretch * STRETCH, offsets[:, [WHEELS, YAW]]]), drives_of(problem)
+    tipping = offsets[:, GYRO[dim].start : YAW]
+    return _Stated(robot, drives[problem.anchor[claim_of]], kinds, known, bias, tipping, mounts)

@@ -18,6 +18,7 @@ CONTROL_ROOM = 10_000  # The id of the fixed radio at the portal. The others cou
 Share = Annotated[float, Meta(ge=0, le=1)]
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
 Sigma = Annotated[float, Meta(ge=1e-6, le=100)]
+Angle = Annotated[float, Meta(ge=-0.5, le=0.5)]
 Seed = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]
 Units = Literal["m", "cm", "mm", "ft", "in"]
@@ -93,6 +94,11 @@ class NoiseSettings(Section, frozen=True):
     # The sigmas with which each robot's own scale and bias are drawn, about those two.
     odometry_scale_spread: Annotated[float, Meta(ge=0, le=0.2)] = 0.0
     heading_bias_spread: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    # Every camera is turned by these radians from where its sightings take it to be. The first two need 3D.
+    camera_roll: Angle = 0.0
+    camera_pitch: Angle = 0.0
+    camera_yaw: Angle = 0.0
+    camera_spread: Annotated[float, Meta(ge=0, le=0.2)] = 0.0  # The sigma of each robot's own, on each axis.
 
 
 class OutlierSettings(Section, frozen=True):
@@ -274,6 +280,9 @@ def _check_together(scenario: Scenario) -> None:
         raise InputError("mine.levels: more than one level needs dimension = 3")
     if scenario.rates.tilts_per_s and scenario.dimension == 2:
         raise InputError("rates.tilts_per_s: tilts need dimension = 3")
+    for key in "camera_roll", "camera_pitch":
+        if getattr(scenario.noise, key) and scenario.dimension == 2:
+            raise InputError(f"noise.{key}: a camera can tip only with dimension = 3")
     if len(scenario.mine.origin) not in (0, scenario.dimension):
         raise InputError(f"mine.origin: expected {scenario.dimension} coordinates")
     if scenario.mine.layout == "decline" and scenario.dimension == 2 and not scenario.mine.centre_lines:

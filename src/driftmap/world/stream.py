@@ -92,6 +92,9 @@ class Stream:
         wheels, gyro = self._chance.generator("calibration").standard_normal(2)
         self._scale = self._noise.odometry_scale * np.exp(wheels * self._noise.odometry_scale_spread)
         self._bias_rad_s = self._noise.heading_bias + gyro * self._noise.heading_bias_spread
+        turn = np.array([self._noise.camera_roll, self._noise.camera_pitch, self._noise.camera_yaw])
+        turn += self._chance.generator("camera's mount").standard_normal(3) * self._noise.camera_spread
+        self._mount = np.append(np.zeros(self._group.dim), turn[self._group.dim - self._group.dof :])
 
     def measurements(self, first_seq: int) -> Iterator[Measurement]:
         first_window, seq = self._seek(first_seq)
@@ -231,7 +234,8 @@ class Stream:
         sigma = self._sigma(group.dim, 1, self._noise.sighting_m, self._noise.sighting_rad)
         moves, tag = self._world.moves, plan.sighting_tag
         places = np.where((poses / hz < moves.at_s[tag])[:, None], tags.positions[tag], moves.positions[tag])
-        values = group.polar(group.to_local(stands, places))[0]
+        cameras = group.retract(stands, self._mount) if self._mount.any() else stands
+        values = group.polar(group.to_local(cameras, places))[0]
         values += self._errors(sigma, "sighting", poses, plan.sighting_tag)
         values[:, 0] = np.abs(values[:, 0])
         read = plan.sighting_tag.copy()

@@ -1,6 +1,7 @@
 """How far the batch solution is off because of its sensors' calibration, by the audit's own estimate.
 
-Each robot has a few more unknowns θ: its wheels' scale, its camera's scale and lag, and its gyro's biases.
+Each robot has a few more unknowns θ: its wheels' scale, its camera's scale and lag, its gyro's biases, and
+the angles at which its camera and its odometry are mounted.
 Its whitened measurements read S θ too high, which moves the solution by Σ Jᵀ S θ. Each kind of error is nil
 unless the marginal likelihood says otherwise, for the fleet as a whole or robot by robot. The result is
 columns D, for which honest error bars are Σ + D Dᵀ: the likeliest move, and samples of what else it may be.
@@ -22,7 +23,8 @@ from driftmap.model.arrays import Floats, Ints
 
 # An uncalibrated sensor's sigmas: of a scale, of a step's turn in its own sigmas, and of a lag in poses.
 _SCALE, _TURN, _LAG = 0.02, 0.4, 1.0
-_TILT = 0.02  # And of the angle at which an inclinometer is mounted.
+_TILT, _CAMERA, _ODOMETRY = 0.02, 0.03, 0.01  # And of the angle at which each of those is mounted.
+_OTHERS = {2: 4, 3: 8}  # By dimension: the unknowns before the mounts, which are each a kind of their own.
 _SPREADS = 0.1, 0.35, 1.0  # Over those.
 _PRICE = 6.0  # In χ², of anything but a sound sensor.
 _RARER = 2.0  # Besides, for a camera's scale. A lone robot's log fits that just as well as its wheels'.
@@ -55,7 +57,7 @@ def loads_of(problem: Problem, state: Floats) -> Loads:
     """Of a robot's own problem, at the whole solution. The rows are its variables' coordinates."""
     group, (robot,) = problem.group, problem.variables.pose_ids
     bulk = replace(problem, factors=[each for each in problem.factors if each.kind in BULK])
-    count, random = {2: 4, 3: 8}[group.dim], np.random.default_rng(robot)
+    count, random = _OTHERS[group.dim] + 2 * (group.dof - group.dim), np.random.default_rng(robot)
     excess = {Kind.ODOMETRY: _excess(bulk, problem, state)} | dict.fromkeys(SIGHTINGS, _lasting(bulk, state))
     forces = np.zeros((len(state), group.dof, count + _NOISES * any(excess.values())))
     information, scores = np.zeros((count, count)), np.zeros(count)
@@ -129,11 +131,16 @@ def _estimated(information: Floats, scores: Floats, robots: int) -> tuple[Floats
 
 
 def _among(information: Floats, scores: Floats, robots: int) -> tuple[Floats, float]:
-    """The same if each kind of error is the fleet's, or is drawn for every robot."""
+    """The same if each kind of error is the fleet's, or is drawn for every robot.
+
+    The mounts are one kind, since they have no favourite axis, and a log often fits either sensor's.
+    """
     values, axes = np.linalg.eigh((information + information.T) / 2)
     count = len(scores) // robots
     lift = np.hstack([np.tile(np.eye(count), (robots, 1)), np.eye(len(scores))])  # The fleet's come first.
-    kinds, root = np.r_[np.arange(count), count + np.arange(len(scores)) % count], lift.T @ axes
+    own = np.minimum(np.arange(count), max(x for x in _OTHERS.values() if x < count))
+    count, root = int(own[-1]) + 1, lift.T @ axes
+    kinds = np.r_[own, count + np.tile(own, robots)]
     information, scores = (root * values.clip(0)) @ root.T, scores @ lift
 
     def weighed(spreads: Floats) -> tuple[float, Floats, Floats]:
@@ -166,22 +173,28 @@ def _offsets(problem: Problem, state: Floats, count: int) -> Iterator[tuple[Fact
     for steps in (each for each in problem.factors if each.kind is Kind.ODOMETRY):
         moves[steps.a] = moves[steps.b] = _speeds(steps, group.difference(state[steps.a], state[steps.b]))
     for _, factors in (chunk for each in problem.factors for chunk in each.chunks()):
-        offsets = np.zeros((*factors.root.shape[:2], count))
+        every = np.zeros((*factors.root.shape[:2], count))
+        offsets, of_camera, of_odometry = np.split(
+            every, [first := _OTHERS[dim], (first + count) // 2], axis=2
+        )
         seen = group.to_local(state[factors.a], state[factors.b, :dim])
         if factors.kind is Kind.ODOMETRY:
             weights = np.linalg.norm(factors.root, axis=1)[:, dim:, None]
             offsets[:, :dim, 0] = _SCALE * seen
-            offsets[:, dim:, 3:] = _TURN * np.eye(group.dof - dim, count - 3) / weights
+            offsets[:, dim:, 3:] = _TURN * np.eye(group.dof - dim, first - 3) / weights
+            back = group.adjoint(group.between(state[factors.b], state[factors.a]))
+            of_odometry[:] = _ODOMETRY * (np.eye(group.dof) - back)[..., dim:]
         elif factors.kind in SIGHTINGS:
             if factors.model is Model.POLAR:
                 seen = np.linalg.norm(seen, axis=1)[:, None] * np.eye(dim)[0]
             plain = replace(factors, root=np.broadcast_to(np.eye(dim), factors.root.shape))
-            late = np.einsum("nij,nj->ni", plain.linearised(group, state)[1], moves[factors.a])
+            late = np.einsum("nij,nj->ni", for_pose := plain.linearised(group, state)[1], moves[factors.a])
+            of_camera[:] = _CAMERA * for_pose[..., dim:]
             offsets[..., 1], offsets[..., 2] = _SCALE * seen, -_LAG * late
         elif factors.kind is Kind.TILT:
             slopes = tilts.linearised(state[factors.b], factors.value, factors.root)[1]
             offsets[..., -2:] = _TILT * slopes[..., 3:5]
-        yield factors, offsets
+        yield factors, every
 
 
 def _speeds(steps: Factors, moves: Floats) -> Floats:

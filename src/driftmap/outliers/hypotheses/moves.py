@@ -15,7 +15,7 @@ from scipy.linalg import block_diag
 from scipy.sparse import csr_array
 
 from driftmap.gaussian import regular
-from driftmap.gaussian.calibration import WHEELS, YAW, Calibration, likely_errors
+from driftmap.gaussian.calibration import MOUNT, WHEELS, YAW, Calibration, likely_errors
 from driftmap.gaussian.factor import Factor, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
@@ -34,7 +34,8 @@ _USUAL = 0.02  # The same for the best cut of a typical tag.
 _MOST_TESTED = 4  # A tag that has moved strains its neighbours, and may not score the most.
 _EVEN_CUTS, _ROUNDS = 32, 4  # Each round also tries cuts ever nearer to the best so far.
 _LEAST_REDUNDANCY = 1e-6
-_ERRORS, _UNLIKELY = [WHEELS, YAW], 5.0  # So many times the likely ones still rival a move.
+_ERRORS = {dim: np.r_[WHEELS, YAW, MOUNT[dim]] for dim in (2, 3)}
+_UNLIKELY = 5.0  # So many times the likely ones still rival a move.
 
 
 class Move(NamedTuple):
@@ -75,7 +76,7 @@ def likeliest_move(solution: Solution, scale: float) -> Move | None:
 
 
 def gain_by_calibration(solution: Solution, robots: set[int]) -> float:
-    """How far the χ² would fall if those robots' raw paths each had a wheel scale and a gyro's bias."""
+    """How far the χ² would fall if those robots' raw paths each had a wheel scale, gyro bias and mount."""
     problem, group = solution.problem, solution.problem.group
     paths = problem.end_claim[problem.pose_ends]
     slopes: dict[int, dict[int, Floats]] = {robot: {} for robot in sorted(robots)}
@@ -103,14 +104,14 @@ def _room_for_errors(group: Group, eras: list[Calibration]) -> Floats:
     room = _UNLIKELY * likely_errors(group)
     if eras and all(era.errors.any() for era in eras):
         room[WHEELS] = max(abs(era.errors[WHEELS]) for era in eras)
-    return room[_ERRORS]
+    return room[_ERRORS[group.dim]]
 
 
 def _offsets_of(group: Group, path: Factor) -> Floats:
-    """Whatever states none counts as one step."""
+    """Whatever states none counts as one step. Only owners that have found a mount state its offsets."""
     if path.offsets is not None:
-        return path.offsets[:, _ERRORS]
-    offsets = np.zeros((path.root.shape[1], len(_ERRORS)))
+        return path.offsets[:, _ERRORS[group.dim]]
+    offsets = np.zeros((path.root.shape[1], len(_ERRORS[group.dim])))
     offsets[: group.dim, 0] = -group.inverse(path.pose_values[0])[: group.dim]
     offsets[group.dof - 1, 1] = 1 / max(float(np.linalg.norm(path.root[:, group.dof - 1])), 1.0)
     return offsets

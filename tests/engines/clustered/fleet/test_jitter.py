@@ -40,7 +40,7 @@ def test_so_much_jitter_is_covered_though_the_tags_lean_the_other_way(dim, times
 def test_sharp_turns_and_stops_are_not_taken_for_noise():
     turning, noisy = [0.9, 0.4, 1.0, 11.8, 1.6, 9.8], [1.4, 1.3, 1.4, 11.8, 1.6, 9.8]
     pools = (
-        Pool(GROUPS[2], [Shown(np.eye(4), -np.arange(8.0), [], 280, np.array(x), np.ones((2, 1)))])
+        Pool(GROUPS[2], [Shown(np.eye(5), -np.arange(8.0), [], 280, np.array(x), np.ones((2, 1)))])
         for x in (turning, noisy)
     )
     assert [each.calibration.variance for each in pools] == [1, 4]

@@ -170,6 +170,11 @@ class Placed:
         shifts[:, :dim] += self._levers()
         return share * shifts
 
+    def turned(self, turns: Floats) -> Floats:
+        """How far each pose moves if its segment's camera is turned by that, while the variables stay."""
+        own = np.pad(turns, ((0, 0), (self.group.dim, 0)))
+        return own[self.owners] - self.carried(np.tile(own, self.pins.shape[1]))
+
     def axes(self) -> Floats:
         """From each pose's tangent to its frame's axes."""
         axes = np.tile(np.eye(self.group.dof), (len(self.rows), 1, 1))

@@ -14,7 +14,7 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Elimination, Fit, Given
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.gaussian import regular
-from driftmap.gaussian.calibration import GYRO, LAG, TILT, WHEELS, Calibration, likely_errors
+from driftmap.gaussian.calibration import GYRO, LAG, MOUNT, TILT, WHEELS, Calibration, likely_errors, slides
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Floats, Ints
@@ -82,6 +82,7 @@ class Sensitivity:
         turns = np.eye(roots.shape[1] - dim)
         errors = np.zeros((*roots.shape[:2], len(likely_errors(self.fit.chain.group))))
         errors[:, :dim, WHEELS] = self.moves[:, :dim]
+        errors[..., MOUNT[dim]] = slides(self.fit.chain.group, self.moves)
         errors[:, dim:, GYRO[dim]] = turns * self.sigmas[:, dim:, None] / self.variance**0.5
         return errors if self.sizes is None else errors * self.sizes[1:, None]
 
@@ -95,16 +96,17 @@ class Sensitivity:
         )
         on_shape = np.zeros((fit.shape.size, slopes.shape[2]))
         on_shape[: len(of_lag), LAG] = of_lag
-        if fit.up is not None:  # A turn of the inclinometer reads as a turn of the pose.
+        if fit.up is not None:  # A turn of the inclinometer against the camera reads as a turn of the pose.
             views, places, tracks = fit.views
-            tilts, at = views[is_tilt := tracks == len(fit.points), :2], TILT[3]
-            loads = tilts.mT @ tilts[..., 3:5]
+            tilts = views[is_tilt := tracks == len(fit.points), :2]
+            turns = np.zeros((len(tilts), 2, slopes.shape[2]))
+            turns[..., TILT[3]], turns[..., MOUNT[3]] = tilts[..., 3:5], -tilts[..., 3:6]
             if self.sizes is not None:
-                loads *= self.sizes[places[is_tilt], None, at]
-            np.add.at(on_poses[..., at], places[is_tilt], loads[:, :6])
-            moments[at, at], on_shape[-3:, at], moments[-1, at] = (
-                loads[:, rows].sum(axis=0) for rows in (slice(3, 5), slice(6, 9), 9)
-            )
+                turns *= self.sizes[places[is_tilt], None]
+            np.add.at(on_poses, places[is_tilt], (loads := tilts.mT @ turns)[:, :6])
+            on_shape[-3:] += loads[:, 6:9].sum(axis=0)
+            moments[:-1, :-1] += (turns.mT @ turns).sum(axis=0)
+            moments[-1, :-1] += loads[:, 9].sum(axis=0)
         return on_poses, on_shape, late, moments
 
     def loosened(self, variance: float) -> "Sensitivity":
