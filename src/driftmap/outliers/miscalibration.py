@@ -323,7 +323,7 @@ class Miscalibration:
         stretches = np.full(len(self._authors), means[0])
         for robot, n in self._summed_at.items():
             stretches[self._authors == robot] += means[n]
-        offsets = self._stated.known + self._offsets @ means
+        offsets = self._stated.known + self._stated.mounts.beyond_slopes + self._offsets @ means
         _, pulls, bias = lean or self._lean or (0, 0, 0)
         return Correction(
             offsets,
@@ -588,8 +588,8 @@ def common_correction(problem: Problem) -> Correction | None:
     if not ((owned := admitted(problem)).is_common or owned.lasting > 1):
         return None
     stated = _stated(problem, np.zeros(problem.first_row), owned)
-    stretches = np.zeros(len(problem.claims))
-    return Correction(stated.known, stated.bias, stretches, owned.flaws[:, 0], {}, stated.mounts.doubts)
+    offsets, stretches = stated.known + stated.mounts.beyond_slopes, np.zeros(len(problem.claims))
+    return Correction(offsets, stated.bias, stretches, owned.flaws[:, 0], {}, stated.mounts.doubts)
 
 
 def unstated_noise(problem: Problem, is_jitter_noise: bool) -> dict[int, float]:

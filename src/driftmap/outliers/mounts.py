@@ -67,7 +67,14 @@ class Mounts:
         """
         if errors.any():
             known = known - (self._slides * errors[self._claim_of]).sum(axis=1) * ~self.is_sighted
-        return known + self._turned(self._by_claim[:, 0]) * self.is_sighted if self.published else known
+        return known + self._of_turns * self.is_sighted if self.published else known
+
+    @cached_property
+    def beyond_slopes(self) -> Floats | float:
+        """What those lack of a finite turn. In a linear model it would look like strain."""
+        return (
+            (self._turned(self._by_claim[:, 0]) - self._of_turns) * self.is_sighted if self.published else 0.0
+        )
 
     @cached_property
     def doubts(self) -> Floats:
@@ -75,7 +82,7 @@ class Mounts:
         if not self.published:
             return self._slides[:, :0]
         of_axes = self._of_cameras * self._by_claim[self._claim_of, 1]
-        return np.column_stack([of_axes, -_BLAME * self._turned(self._by_claim[:, 0])])
+        return np.column_stack([of_axes, -_BLAME * self._of_turns])
 
     @cached_property
     def askew(self) -> Floats:
@@ -166,6 +173,11 @@ class Mounts:
             np.column_stack([self._turned(np.tile(x, (count, 1))) for x in _NUDGE * np.eye(self._axes)])
             / _NUDGE
         )
+
+    @cached_property
+    def _of_turns(self) -> Floats:
+        """The same for the published turns."""
+        return (self._slopes * self._by_claim[self._claim_of, 0]).sum(axis=1)
 
     @cached_property
     def _of_cameras(self) -> Floats:
