@@ -10,7 +10,7 @@ from pathlib import Path
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.folder import copy_disk
 from driftmap.robot.inline import InlineRobot
-from driftmap.robot.sqlite_disk import ARCHIVE_FILE, LOG_FILE, MARK_FILE, NOTES_FILE, SqliteDisk
+from driftmap.robot.sqlite_disk import ARCHIVE_FILE, LOG_FILE, MARK_FILE, NOTES_FILE, SPARES_FILE, SqliteDisk
 from driftmap.system import databases
 
 SETTLE_S = 30.0
@@ -19,7 +19,7 @@ _CALM_S = (
 )
 _TICK_S = 0.01
 # Each file tells only of what the later ones already have, so a running robot's are copied in this order.
-_FILES = MARK_FILE, ARCHIVE_FILE, NOTES_FILE, LOG_FILE
+_FILES = MARK_FILE, ARCHIVE_FILE, SPARES_FILE, NOTES_FILE, LOG_FILE
 
 
 @contextmanager

@@ -23,6 +23,11 @@ def demo(robots, seed=0, **overrides):
     return logs_in(open_source("demo", robots=robots, seed=seed, overrides=overrides))
 
 
+def lose_spares(disk):
+    """Here they go with the notes, so that only peers can give a robot its forces back."""
+    disk.write_spares(dict.fromkeys(disk.spares()))
+
+
 class Logs:
     """A source that a test may add to."""
 
@@ -80,7 +85,12 @@ class Table(VirtualFleet):
         if notes is not None:
             disk = self.hosts[robot].disk
             disk.write_notes(dict.fromkeys(disk.notes()) | notes, sync=True)
+            lose_spares(disk)
         self.restart(robot)
+
+    def lose_notes(self, robot):
+        super().lose_notes(robot)
+        lose_spares(self.hosts[robot].disk)
 
     def rest(self):
         self.run_shift()

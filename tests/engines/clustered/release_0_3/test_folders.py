@@ -73,6 +73,7 @@ def test_a_robot_that_then_loses_its_notes_knows_that_it_lacks_old_closures_forc
         fleet.kill(robot)
         disk = upgrade.disks[robot]
         disk.write_notes(dict.fromkeys(disk.notes()))
+        disk.write_spares(dict.fromkeys(disk.spares()))
         fleet.restart(robot)
         fleet.run_for(20.0)
         assert fleet.status(robot).engine["closures_without_force"] == terms
