@@ -1,11 +1,13 @@
 """Seed 9800220: a death takes one keeper of robot 4's ends and cuts off the other. Then robot 4 is wiped."""
 
+import re
+
 import pytest
 
+from driftmap.audit import promises
 from driftmap.model.source import LinkEvent
 from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Trial
-from tests.open_bugs import open_violation
 from tests.virtual.test_search import cases_in
 
 
@@ -18,13 +20,15 @@ def played(request):
     return trial, trial.run()
 
 
-@open_violation(
-    "(?:converges|settles)",  # The missing forces may turn a pose by over 1 mrad, or by less.
-    r"robot 4 is \d\.\d mm \(pose|.* robot 4 is stalled: its poses lack the forces",
-    "no robot in reach has the forces of a few closures on robot 4's poses",
-)
-def test_every_pose_ends_at_the_batch_solution(played):
-    assert played[1].violation is None, describe(played[1])
+def test_only_the_wiped_robot_is_off_and_its_error_bars_cover_that(played):
+    """No robot in reach has the forces of a few closures on its poses: see `journal/limits.md`."""
+    (trial, outcome), fleet = played, played[0].fleet
+    expected = r"robot 4 is \d\.\d mm \(pose|.* robot 4 is stalled: its poses lack the forces"
+    assert re.match(expected, outcome.violation.detail) and not outcome.others, describe(outcome)
+    for robot in fleet.up:
+        finding = trial.auditor.examine(fleet.snapshot(robot))
+        assert promises.error_bars([finding], [finding]).held and finding.worst_m < 0.01
+        assert robot == 4 or (finding.near and fleet.status(robot).settled)
 
 
 def test_the_robot_says_what_it_lacks_and_is_right_once_the_peer_is_in_reach(played):

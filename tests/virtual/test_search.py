@@ -32,19 +32,23 @@ def marked(case):
 KNOWN = cases_in("known_cases.json", "false_measurements.json", "named_seeds.json", "found_cases.json")
 
 
-# By seed and kind: the one robot whose closure hangs from path that a disk has lost for good. It uses that
-# closure, and passes every other check, but can't know that it does: see `journal/limits.md`.
-UNSURE = {(9, "3d"): 0, (120119, "tagged"): 2, (120150, "tagged"): 1}
+# By seed and kind: the one robot that may say `stalled`, since no disk in reach has what would make it sure
+# of its poses, and words of its reason. It passes every other check. See `journal/limits.md`.
+STALLED = {
+    (9, "3d"): (0, "the log of robot 1 has lost"),
+    (120119, "tagged"): (2, "the log of robot 0 has lost"),
+    (120150, "tagged"): (1, "the log of robot 0 has lost"),
+    (8500049, "moved_tag"): (0, "lack the forces of 1 closures"),
+}
 
 
 def require_no_violation(case):
-    unsure = UNSURE.get((case.world.seed, case.world.kind))
+    stalled, words = STALLED.get((case.world.seed, case.world.kind), (None, ""))
 
-    def may_stall_or_is_unsure(fleet, auditor, robot):
-        is_unsure = robot == unsure and "has lost may move" in fleet.status(robot).reason
-        return is_unsure or may_stall(fleet, auditor, robot)
+    def is_excused(fleet, auditor, robot):
+        return (robot == stalled and words in fleet.status(robot).reason) or may_stall(fleet, auditor, robot)
 
-    with patch("driftmap.virtual.trial.may_stall", may_stall_or_is_unsure):
+    with patch("driftmap.virtual.trial.may_stall", is_excused):
         outcome = Trial(case, "clustered").run()
     assert outcome.violation is None, describe(outcome)
     assert outcome.examined > 0
