@@ -77,6 +77,7 @@ class Subject(IntEnum):
     CAMERA = 12  # Nothing: what the owner has found of its camera.
     FORMER = 15  # A checksum: a sum's boundary as it was before it came to need what no neighbour has.
     HEARSAY = 16  # Another robot's id: its last state that can be placed, if the newest can't.
+    EARLY = 17  # Nothing: lives whose conditionals an earlier release had used before their time.
 
 
 @dataclass(frozen=True, slots=True)
