@@ -1,7 +1,6 @@
 """The fault search: a quick set of schedules, and cases that once broke a promise."""
 
 from pathlib import Path
-from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -9,7 +8,6 @@ from typer.testing import CliRunner
 
 from driftmap.cli import app
 from driftmap.virtual.aims import AIMS
-from driftmap.virtual.excuses import may_stall
 from driftmap.virtual.schedule import KINDS, schedule_for
 from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Case, Trial, case_for
@@ -32,24 +30,8 @@ def marked(case):
 KNOWN = cases_in("known_cases.json", "false_measurements.json", "named_seeds.json", "found_cases.json")
 
 
-# By seed and kind: the one robot that may say `stalled`, since no disk in reach has what would make it sure
-# of its poses, and words of its reason. It passes every other check. See `journal/limits.md`.
-STALLED = {
-    (9, "3d"): (0, "the log of robot 1 has lost"),
-    (120119, "tagged"): (2, "the log of robot 0 has lost"),
-    (120150, "tagged"): (1, "the log of robot 0 has lost"),
-    (8500049, "moved_tag"): (0, "lack the forces of 1 closures"),
-}
-
-
 def require_no_violation(case):
-    stalled, words = STALLED.get((case.world.seed, case.world.kind), (None, ""))
-
-    def is_excused(fleet, auditor, robot):
-        return (robot == stalled and words in fleet.status(robot).reason) or may_stall(fleet, auditor, robot)
-
-    with patch("driftmap.virtual.trial.may_stall", is_excused):
-        outcome = Trial(case, "clustered").run()
+    outcome = Trial(case, "clustered").run()
     assert outcome.violation is None, describe(outcome)
     assert outcome.examined > 0
 

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 from dataclasses import replace
 from functools import cache
-from itertools import islice
+from itertools import islice, pairwise
 
 import numpy as np
 
@@ -17,7 +17,7 @@ from driftmap.audit.streamed.condense import own_problem
 from driftmap.audit.tables import TO_PEERS
 from driftmap.model.answers import Snapshot
 from driftmap.model.measurements import Odometry, Sighting, Tilt, dimension_of
-from driftmap.model.ranges import merged, without
+from driftmap.model.ranges import merged, within, without
 from driftmap.model.source import Truth
 from driftmap.robot.admission import MAX_ID
 from driftmap.virtual.fleet import VirtualFleet
@@ -56,12 +56,12 @@ class ForgivingAuditor(Auditor):
         used = islice(lost, lasts_of(snapshot.evidence)[snapshot.robot] - on_disk)
         first_seen = min((m.pose for m in used if isinstance(m, Sighting | Tilt)), default=MAX_ID)
         poses = [pose for pose in poses if pose <= first_seen]  # What it has lost may have been posted late.
-        owed = poses[: max(len(poses) - min(self._swayed(snapshot, on_disk), _MOST_SWAYED), 0)]
+        owed = poses[: max(len(poses) - self.swayed(snapshot, snapshot.robot, on_disk), 0)]
         return bool(np.count_nonzero(snapshot.poses.ids <= max(owed, default=-1)) >= len(owed) // POSE_STEP)
 
-    def _swayed(self, snapshot: Snapshot, on_disk: int) -> int:
-        """How many of the disk's last poses would move with the very last, given the landmarks."""
-        robot, solution = snapshot.robot, self.solution(snapshot)
+    def swayed(self, snapshot: Snapshot, robot: int, on_disk: int) -> int:
+        """How many of the last poses on that robot's disk would move with the very last, given the tags."""
+        solution = self.solution(snapshot)
         ranges = without(included_of(snapshot.evidence, robot), np.array([[on_disk + 1, MAX_ID - 1]]))
         if solution is None or not len(ranges):
             return _MOST_SWAYED
@@ -81,7 +81,8 @@ class ForgivingAuditor(Auditor):
         units[:, end - 1] = np.eye(free.shape[1])
         whiten = np.linalg.inv(np.linalg.cholesky(triangle.marginals[1:end]))
         cross = np.stack([triangle.solve(unit)[1:end] for unit in units], axis=-1)
-        return int(np.count_nonzero(np.linalg.norm(whiten @ cross @ whiten[-1].T, 2, axis=(1, 2)) > _SWAY))
+        correlations = np.linalg.norm(whiten @ cross @ whiten[-1].T, 2, axis=(1, 2))
+        return min(int(np.count_nonzero(correlations > _SWAY)), _MOST_SWAYED)
 
 
 def is_behind(fleet: VirtualFleet, snapshot: Snapshot) -> bool:
@@ -126,8 +127,11 @@ def _is_unfed(fleet: VirtualFleet, robot: int) -> bool:
     return next(fleet.source.measurements(robot, fleet.acknowledged[robot] + 1), None) is not None
 
 
-def may_stall(fleet: VirtualFleet, auditor: Auditor, robot: int) -> bool:
-    """Whether a closure in its group waits for a robot there whose lost disk was never fed again."""
+def may_stall(fleet: VirtualFleet, auditor: ForgivingAuditor, robot: int) -> bool:
+    """Whether a closure in its group waits for a robot there whose lost disk was never fed again.
+
+    Or whether it uses one of its own with a peer, at a pose that only the peer's lost measurements place.
+    """
     group = next(group for group in groups_of(fleet.up, fleet.live_links()) if robot in group)
     unfed = [peer for peer in group if _is_unfed(fleet, peer)]
     evidence = fleet.engine(robot).evidence()
@@ -136,6 +140,26 @@ def may_stall(fleet: VirtualFleet, auditor: Auditor, robot: int) -> bool:
         for table in (log.tables[kind] for kind in TO_PEERS if kind in log.tables):
             if (np.isin(table.seq, missing) & (np.isin(table.peer, unfed) | (owner in unfed))).any():
                 return True
+    peers = evidence.included.keys() - {robot} - (set(group) - set(unfed))  # The others can mend that.
+    return any(_hangs_from_lost_path(fleet, auditor, robot, peer) for peer in peers)
+
+
+def _hangs_from_lost_path(fleet: VirtualFleet, auditor: ForgivingAuditor, robot: int, peer: int) -> bool:
+    """Whether such a closure is at the end of one of the peer's logs, beyond which the evidence goes on."""
+    acknowledged = [seq for _, seq in fleet.hosts[peer].acknowledgements]
+    ends = {seq for pair in pairwise(acknowledged) if pair[1] < pair[0] for seq in pair}
+    evidence, named = (snapshot := fleet.snapshot(robot)).evidence, list[int]()
+    logs = auditor.logs({x: last for x, last in lasts_of(evidence).items() if x in (robot, peer)})
+    for owner, log in logs.items():
+        rejected = evidence.rejected[evidence.rejected[:, 0] == owner, 1]
+        for table in (log.tables[kind] for kind in TO_PEERS if kind in log.tables):
+            is_used = within(included_of(evidence, owner), table.seq) & ~np.isin(table.seq, rejected)
+            used = table.where(is_used & (table.peer == robot + peer - owner))
+            named += (used.pose if owner == peer else used.target).tolist()
+    for end in (end for end in ends if named and 0 <= end < lasts_of(evidence)[peer]):
+        poses = logs[peer].pose_ids[logs[peer].pose_seqs <= end]
+        if np.isin(poses[::-1][: auditor.swayed(snapshot, peer, end)], named).any():
+            return True
     return False
 
 
