@@ -51,7 +51,7 @@ In all 15 the position is nearer with the closure. I had guessed that the bound 
 | work out the lost path's pull from the difference of the two terms | Not built. It shows only in tags that the later path never saw, whose hold has faded below the terms' rounding |
 | **ask for 1.5 sigmas where no better pin may come** | 120119 and 120150 pass, and so do the first row above and closures of 1 mm among usual sensors |
 
-This moves a limit, and closes no family. A closure that is now used can leave a pose beyond the promise, and the robot says "settled". That is a regression, and is open.
+This moves a limit, and closes no family. A closure that is now used can leave a pose beyond the promise, and the robot says "settled". That was a regression, and such a robot [now says `stalled`](bugs/bug-bolder-guard-passes-a-milliradian.md).
 If the lost path pulls by 4.75 sigmas, a closure of 30 mm leaves the peer 1.47 mrad off, and one of 22 mm 1.55.
 At the guard's edge the bound makes it one draw in seven. A tester, a model, tuned 180 draws to that edge, and the worst was 1.05 mrad off. I kept the change, since before it each of those closures was lost or stalled the fleet.
 A robot that has had one life keeps the three sigmas, since its exact pin is on its way. So does the warning on raw path.

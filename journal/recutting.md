@@ -26,8 +26,12 @@ The last uses `path/remainder.py`, which keeps the third-order terms. Each rest 
 
 **How exact it is.** In 36 drawn pairs of tellings among tags, in 2D and 3D, 16 gave pieces that covered the whole path. Those were within 0.3 mm of the batch, with at least 0.997 of its sigmas, after up to 292 subtractions.
 In the others a greedy cover left a gap, probably since some cut was too far into a piece. A cut is made only where the piece's first pose still has a tenth of its hold, since rounding grows with the inverse square of that.
-So a pin deep inside a long tagged piece can still stay out.
+So a pin deep inside a long tagged piece gets no cut.
+
+**Deep pins** lost their closures for that, in 12 of 12 draws with ordinary closures. Cutting there all the same, with the faded directions left as a hinge, passed the one test that we had. With three pins a life it left answers 195 m and 24 km off.
+But so far in, a pose hangs from the tags and no longer from the piece's ends. The other life's pieces, which are cut at that pin, give its conditional on the tags, and that is used as a [rough pin](rough-pins.md).
+Its guard had refused any pin inside a raw piece. It now counts the piece's ends among the pins that are near. None of the 12 draws loses a closure, and the worst is 0.3 mm off. Sharp closures there still stay out, and are listed.
 
 **Cost.** Nothing is sent or stored. It runs only for a robot with an absent or rough pin, and with overlapping records by two lives. It then takes a second choice, and at most 500 subtractions, which are cached.
 
-**Tests.** `tests/engines/clustered/test_recuts.py`, and cases 47 and 90018 of `tests/virtual/test_minorities.py`.
+**Tests.** `tests/engines/clustered/test_recuts.py`, `test_so_are_cuts_deep_inside_a_long_piece_among_tags`, and cases 47 and 90018 of `tests/virtual/test_minorities.py`.

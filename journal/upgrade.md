@@ -55,4 +55,4 @@ All 27 had every measurement, and were within 0.8 mm and 0.05 mrad.
 
 A folder of release 0.2 keeps these as the forces that were agreed then. A belief leaves them out once new path passes their tags, since nobody can revise them.
 Keeping them was tried again, with 24 closures of 50 mm and 45 m of further work. Three draws ended 30, 7.9 and 2.4 mm from the batch solution, and a pull has no stiffness by which a robot could tell those apart.
-So the loss stays, and `test_the_closures_of_a_robot_that_is_gone_outlast_further_work` shows it.
+So the loss stays, and is [a limit](limits.md).

@@ -130,7 +130,7 @@ def _is_unfed(fleet: VirtualFleet, robot: int) -> bool:
 def may_stall(fleet: VirtualFleet, auditor: ForgivingAuditor, robot: int) -> bool:
     """Whether a closure in its group waits for a robot there whose lost disk was never fed again.
 
-    Or whether it uses one of its own with a peer, at a pose that only the peer's lost measurements place.
+    Or whether it uses one at a pose that lost measurements would move, and the tags with it.
     """
     group = next(group for group in groups_of(fleet.up, fleet.live_links()) if robot in group)
     unfed = [peer for peer in group if _is_unfed(fleet, peer)]
@@ -140,25 +140,24 @@ def may_stall(fleet: VirtualFleet, auditor: ForgivingAuditor, robot: int) -> boo
         for table in (log.tables[kind] for kind in TO_PEERS if kind in log.tables):
             if (np.isin(table.seq, missing) & (np.isin(table.peer, unfed) | (owner in unfed))).any():
                 return True
-    peers = evidence.included.keys() - {robot} - (set(group) - set(unfed))  # The others can mend that.
-    return any(_hangs_from_lost_path(fleet, auditor, robot, peer) for peer in peers)
+    owners = evidence.included.keys() - (set(group) - set(unfed))  # The others can mend that.
+    return any(_hangs_from_lost_path(fleet, auditor, robot, owner) for owner in owners)
 
 
-def _hangs_from_lost_path(fleet: VirtualFleet, auditor: ForgivingAuditor, robot: int, peer: int) -> bool:
-    """Whether such a closure is at the end of one of the peer's logs, beyond which the evidence goes on."""
-    acknowledged = [seq for _, seq in fleet.hosts[peer].acknowledgements]
+def _hangs_from_lost_path(fleet: VirtualFleet, auditor: ForgivingAuditor, robot: int, owner: int) -> bool:
+    """Whether it uses a closure at the end of one of that owner's logs, beyond which its evidence goes on."""
+    acknowledged = [seq for _, seq in fleet.hosts[owner].acknowledgements]
     ends = {seq for pair in pairwise(acknowledged) if pair[1] < pair[0] for seq in pair}
     evidence, named = (snapshot := fleet.snapshot(robot)).evidence, list[int]()
-    logs = auditor.logs({x: last for x, last in lasts_of(evidence).items() if x in (robot, peer)})
-    for owner, log in logs.items():
-        rejected = evidence.rejected[evidence.rejected[:, 0] == owner, 1]
+    for maker, log in (logs := auditor.logs(lasts := lasts_of(evidence))).items():
+        rejected = evidence.rejected[evidence.rejected[:, 0] == maker, 1]
         for table in (log.tables[kind] for kind in TO_PEERS if kind in log.tables):
-            is_used = within(included_of(evidence, owner), table.seq) & ~np.isin(table.seq, rejected)
-            used = table.where(is_used & (table.peer == robot + peer - owner))
-            named += (used.pose if owner == peer else used.target).tolist()
-    for end in (end for end in ends if named and 0 <= end < lasts_of(evidence)[peer]):
-        poses = logs[peer].pose_ids[logs[peer].pose_seqs <= end]
-        if np.isin(poses[::-1][: auditor.swayed(snapshot, peer, end)], named).any():
+            is_used = within(included_of(evidence, maker), table.seq) & ~np.isin(table.seq, rejected)
+            used = table.where(is_used & (table.peer != maker))
+            named += (used.pose if maker == owner else used.target[used.peer == owner]).tolist()
+    for end in (end for end in ends if named and 0 <= end < lasts[owner]):
+        poses = logs[owner].pose_ids[logs[owner].pose_seqs <= end]
+        if np.isin(poses[::-1][: auditor.swayed(snapshot, owner, end)], named).any():
             return True
     return False
 
