@@ -20,6 +20,4 @@ Those lives have ended. What else arrives of theirs is treated as 0.5.0 would ha
 
 **Cost.** Two choices at one start. At most one record of a few bytes for each robot, once, and a note of the same.
 
-**Checked.** SWEEP
-
 **Test.** `tests/engines/clustered/release_0_5/test_half_heard.py`, on those two folders.
