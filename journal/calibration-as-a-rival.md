@@ -34,10 +34,10 @@ A sum that is over three quarters one robot's shares that robot's unknown stretc
 
 ## Still open
 
-- With long steps all of a late camera's closures can be rejected, and it is then 34 sigma off (1 of 9 straight drives). Another of the nine had a conflict, and far too wide error bars.
+- [A late camera's closures](bugs/bug-prior-outvotes-a-lag.md) can pass for a stretch of the map, if the two vehicles keep their distance.
 - If a stretch of 6% between sums has also cost a true prior, the places are joined to keep it, and means are 20 mm off.
 - A shared scale of 5 to 6% on raw path has 1.6 to 1.75 times the audit's need. One of four shifts with a wrong tag size had 1.74.
-- We did not trace why the false disputes moved a pose by 45 mm. Tags that truly move might do the same.
+- We did not trace why the false disputes moved a pose by 45 mm. Tags that truly move did not: in 24 fleets with closures and a move of 0.2 to 2 m, in 2D and 3D, every pose was within 0.4 mm of the batch.
 
 ## A regression
 

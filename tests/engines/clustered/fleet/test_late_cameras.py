@@ -6,6 +6,8 @@ from driftmap.audit.auditor import Auditor
 from driftmap.formats import open_source
 from tests.engines.clustered.fleet.table import Table, logs_in, renumbered
 from tests.engines.clustered.fleet.test_calibration import seen_late, sigmas_off_with_a_late_camera
+from tests.verdicts.mines import Camera, Mine, cruise
+from tests.verdicts.told import played
 
 
 def test_a_late_camera_is_covered_at_a_steady_speed():
@@ -26,3 +28,15 @@ def test_in_a_straight_tunnel_closures_show_it_and_no_peer_takes_the_blame(seed)
     assert any(lags), "no lag is covered"
     assert lags == [pytest.approx(1, abs=0.3), 0, 0, 0]
     assert Auditor(table.logs.get, source.truth()).examine(table.snapshot(0)).mahalanobis.max() < 4**2
+
+
+@pytest.mark.parametrize(("dim", "hz"), [(2, 2), (3, 4)])
+def test_a_prior_from_before_the_vehicle_moved_off_does_not_outvote_the_closures(dim, hz):
+    """The steps are so long that every closure is rejected."""
+    mine = Mine(4, 70, dim, bend=0, grade=0).hang_tags(8)
+    mine.drive(0, [cruise(20, 3)], Camera(lag_poses=1), hz=hz)
+    mine.drive(1, [cruise(20, 3)], hz=hz, start_m=4, left_m=0.5)
+    for pose in range(5, 20 * hz, 2 * hz):
+        mine.closure(0, pose, 1, pose)
+    (told := played(mine)).require_covered()
+    assert told.status.calibration["camera_lag_poses"].covered == pytest.approx(1, abs=0.3)

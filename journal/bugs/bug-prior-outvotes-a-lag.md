@@ -1,0 +1,18 @@
+# One prior outvoted twenty closures that showed a late camera
+
+**How it showed.** A late camera whose closures were all rejected had once been 34 sigma off. That case had since passed, for no known reason, and we expected to close it as not there.
+
+Twelve runs of the `straight` scenario, at 2 to 5 poses a second, were indeed within 3.1 sigma. But in a convoy of two, with steps of 0.4 to 1.5 m and a closure every 2 s, 14 of 24 drives were 13 to 73 sigma off.
+
+**Cause.** At a steady speed only the pulls of closures and priors show a lag, and they must agree. In 12 of the 14 the late robot had a prior, and moved off at once. Its first look was from where it had stood, so the prior said "no lag", with the weight of six closures.
+The test counts such scatter against the lag, and so found none.
+
+**Fix.** A lag moves a pose by the step *into* it, and nobody knows that of a drive's first pose. So a pull there can show a lag, but rule none out.
+Dropping whichever witness disagrees with the rest was not built: it would let a run of false closures outvote a prior in mid-drive.
+
+All 12 are now within 4 sigma. Nothing is flooded but the camera's record, which a lag always had.
+
+**Left.** The other two are in 3D, with no prior, and with closures that only just pass. The vehicles are always 4 m apart, so a map that is a tenth too short explains those closures as well as the lag does.
+The belief covers that stretch, and the pulls are taken after it. Poses near the start are 14 sigma off, and tags as seen from a pose 46.
+
+**Test.** `test_a_prior_from_before_the_vehicle_moved_off_does_not_outvote_the_closures`.
