@@ -18,7 +18,6 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 | with a gyro of 80 mrad a step and 1% misread ids, a kept misread left a tag 200 sigma off | 1 of 2 seeds; 0.4.1 keeps 4 misreads there |
 | odometry with a heading sigma of 1,000 had 352 good sightings rejected, and did not settle | one run |
 | in a catch-up, a local frame was not named after its smallest pose | seen once by each of two testers; 5 reruns did not repeat it |
-| search seed 9103758 has 12 of 14 positions inside their ellipses, and misses by 3 sigma | 0.4.2 fails it too. It may be an unlucky draw in so small a map |
 | an outcast life may share its 16-bit name with a healthy life of the same robot | by reading: once in 65,280 pairs |
 | among hundreds of promoted closures, rounds of drags may swing until their limit | [seen once, after a false start](dragged-closures.md) |
 

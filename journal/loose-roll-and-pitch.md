@@ -24,7 +24,7 @@ In all nine, and in three more at 100 rad, every tag and pose was within 3.4 sig
 | take a step's sigma of roll and pitch to be at most what a vehicle can do | It is what the user means, but it is information that nobody posted. The audit would have to add it too, and a drone's flip would be rejected. Not built |
 | post a `tilt` with each pose | The 40 m drive then settles at the batch solution, with the sigmas of 100 |
 
-**Test.** `test_loose_roll_and_pitch.py` passes with tilts, and is an expected failure without.
+**Test.** `test_loose_roll_and_pitch.py`. At 100 rad and with no tilts it is an expected failure, since the audit finds no batch solution.
 
 ## Whose minimum is the lower?
 
@@ -33,3 +33,18 @@ There the robot's snapshot is within 0.5 m of the true height, and it is the aud
 
 So I tried to mend the audit. Its second start held the answer's poses and tags still until the rest had converged, and then freed them.
 That drive then reached 826.90, and was 55 mm off. But the same three of the eight stayed over 1 cm off, by 13 to 55 mm, since a snapshot has only every twentieth pose and the others have minima of their own. It was not kept.
+
+## Starting from every pose
+
+`run` already saves each robot's whole path, for the exports. The audit's second start now begins there, and as before it keeps whichever minimum is lower. So it can only hold an answer to a better solution than it did.
+
+| 16 drives, at 0.09 and 0.3 rad | from the snapshot's poses | from every pose |
+| --- | --- | --- |
+| over 1 cm from the audit | 3: by 13 mm, 30 mm and 6.5 m | none |
+| the audit's χ² in those three | 755.79, 721.74, 827.57 | 755.73, 720.88, 826.93 |
+| the robot's distance from that | | under 0.1 mm, with 1.05 times its sigmas |
+
+So the robot had been right, and the judge wrong. A test shows that a path in a worse minimum excuses nothing.
+
+**The stall.** None of 32 drives at 0.09 and 0.3 rad stalled. At 100 rad one of 11 did, and said that its solve had not converged. That is true, and the solver was left alone.
+At 100 rad the audit still finds poses that may face any way, even from the robot's own, and says that it can't check. The tags and poses cover the truth.

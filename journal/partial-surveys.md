@@ -42,6 +42,5 @@ The one miss has nothing rejected: the false height fits as a true one would, an
 
 - A tag size that is 0.3 to 3% wrong costs true partial surveys in 13 of 15 drives, as it did. None missed the truth. The calibration blames the wheels, and only whole surveys can show a stretch.
 - An axle whose roll is all but free can still lose a true survey.
-- The audit looks for no second placing. So it calls the cover of a tie inflated, or a local frame unclaimed.
 - In one drive, a false survey that passed moved a tag by 1.53 m where its `protection_m` was 0.92 m. The level is linear, and the map had tipped.
 - Four drives with a false survey each, in one fleet, took 37 and 46 s of CPU in all, where they took 31 and 28 s and lost nine and ten true surveys.

@@ -58,7 +58,7 @@ is timed late, by up to the last call before 30 s.
 ## Every allowance today
 
 Ranges alone can fit a mirror image as well as the place itself. The audit searches for both, starts from the answer's own side too, and holds the answer to the lowest cost that it finds.
-Where its own solves leave a landmark or a frame in two places or on an arc, a local frame is no fault, and error bars may cover the other place. They may also cover:
+Where its own solves leave a landmark or a frame in two places or on an arc, a local frame is no fault, and error bars may cover the other place. Nor is a local frame where [partial surveys allow a second placing](bugs/bug-audit-picks-one-placing.md). Error bars may also cover:
 
 - a rejected prior or survey, if as many are rejected there as used, or if it would fit about as well in place of one that is used;
 - the error of odometry that no tag spans, if a step of it is rejected, a loop shows that error, or a slip of it would mend a rejected prior or survey;

@@ -6,6 +6,7 @@ import pytest
 from driftmap.audit import batch
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.compare import sigma_ratios
+from driftmap.audit.checks.coverage import FALSE_ALARM, joint_chance
 from driftmap.audit.solving.problem import whole_problem
 from driftmap.audit.solving.start import first_guess
 from driftmap.audit.tables import read_log
@@ -75,7 +76,7 @@ def test_coordinates_in_the_millions_lose_nothing():
     assert sigma_ratios(there.covariances, here.covariances) == pytest.approx(1, abs=1e-6)
 
 
-def hinged(*pairs):
+def hinged_world(*pairs):
     """Robot 0 knows where it starts; each pair of robots shares one landmark."""
     world = World()
     for robot in range(3):
@@ -84,6 +85,11 @@ def hinged(*pairs):
         world.landmarks[n] = world.place([[8, 0], [-5, 4], [3, 11]][n])
         for robot in pair:
             world.sight(robot, 4, n)
+    return world
+
+
+def hinged(*pairs):
+    world = hinged_world(*pairs)
     return batch.solve(world.logs, world.evidence())
 
 
@@ -100,6 +106,16 @@ def hinged(*pairs):
 def test_one_landmark_is_a_hinge_but_two_or_a_triangle_are_rigid(pairs, frames):
     solution = hinged(*pairs)
     assert [solution.poses(robot).frames[-1] for robot in range(3)] == frames
+
+
+@pytest.mark.parametrize("frame", ["mine", "robot:1:0"])
+def test_the_joint_test_of_the_truth_is_as_sharp_in_a_local_frame_of_a_ring(frame):
+    world = hinged_world((0, 1), (1, 2), (0, 2))
+    solution, true = batch.solve(world.logs, world.evidence()), np.array([world.landmarks[n] for n in (0, 1)])
+    true = true if frame == "mine" else world.group.to_local(world.poses[1][0], true)
+    places = solution.variables.landmarks(np.arange(2)), np.full(2, solution.variables.origin_of(frame))
+    assert joint_chance(solution, *places, true, 1.0) > 0.01
+    assert joint_chance(solution, *places, true + np.diag([0.5, 0]), 1.0) < FALSE_ALARM
 
 
 def test_a_hinge_is_stopped_by_a_heading_and_not_by_a_position():

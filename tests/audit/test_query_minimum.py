@@ -12,6 +12,7 @@ from driftmap.audit.observed import Answer, Query
 from driftmap.geometry import GROUPS
 from driftmap.model import measurements as m
 from driftmap.model.answers import PosesJson, estimates_to_json
+from driftmap.model.beliefs import Estimates
 from tests.audit.worlds import World
 
 
@@ -36,3 +37,16 @@ def test_a_query_is_not_held_to_a_poor_minimum_of_the_audits_own(monkeypatch, of
     [finding] = examine_queries(auditor.Auditor(world.logs), [query])
 
     assert finding.compared and finding.worst_m == pytest.approx(off_m, abs=1e-4)
+
+
+def test_a_path_to_start_from_excuses_no_answer_in_a_worse_minimum():
+    world, step = World(), GROUPS[2].exp(np.array([0.3, 0, 2 * np.pi / 100])).tolist()
+    for n in range(99):
+        world.add(m.Odometry, 0, from_=n, to=n + 1, value=step, sigma=[0.01] * 3)
+    world.add(m.Closure, 0, pose=99, peer=0, peer_pose=0, value=step, sigma=[0.01] * 3)
+    [right], ids = world.answers(), np.arange(100)
+    twice = GROUPS[2].exp(ids[:, None] * [0.3, 0, 4 * np.pi / 100])
+    path = Estimates(ids, right.poses.frames[:1] * 100, twice, np.zeros((100, 3, 3)))
+    wound = replace(right, poses=replace(right.poses, means=twice[::20]))
+
+    assert not auditor.Auditor(world.logs, paths=lambda _: path).examine(wound).near

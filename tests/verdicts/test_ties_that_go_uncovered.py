@@ -1,8 +1,11 @@
 """Two explanations fit alike, so error bars must cover both."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from driftmap.audit.auditor import Auditor
 from tests.engines.clustered.fleet.test_calibration import converged
 from tests.open_bugs import open_bug, with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, cruise, go
@@ -66,11 +69,26 @@ def test_a_wrong_tag_size_costs_no_partial_survey():
     played(partly_surveyed(0, 0.04, 0, Camera(scale=1.02))).require_kept("survey")
 
 
-@open_bug("robot 0 (inflates|answers in)", "the audit looks for no second placing")
-@pytest.mark.parametrize(("seed", "bend", "false_by_m"), [(101, 0.04, 8), (104, 0.04, 8)])
+@pytest.mark.parametrize(
+    ("seed", "bend", "false_by_m"),
+    [
+        pytest.param(101, 0.04, 8, id="either of two surveys may be false", marks=pytest.mark.long),
+        pytest.param(104, 0.04, 8, id="the map may tip along a valley"),
+        pytest.param(101, 0.01, 8, id="there are two minima"),
+    ],
+)
 def test_the_audit_allows_for_two_placings(seed, bend, false_by_m):
     verdict = converged(played(partly_surveyed(seed, bend, false_by_m)).table)
     assert verdict.held, verdict.detail
+
+
+def test_but_not_where_there_is_only_one():
+    told = played(partly_surveyed(1, 0.04, 0))
+    assert "inflates" in converged(told.table, 2.0).detail
+    solution = (auditor := Auditor(told.table.logs.get)).solution(told.snapshot)
+    poses, ids = told.snapshot.poses, solution.variables.poses(0, told.snapshot.poses.ids)
+    local = replace(poses, frames=["robot:0:0"] * len(ids), means=solution.means(ids, ids[0]))
+    assert auditor.examine(replace(told.snapshot, poses=local)).unclaimed
 
 
 @with_control

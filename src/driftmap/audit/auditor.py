@@ -15,7 +15,7 @@ from driftmap.audit.checks.compare import Finding, TrueValues, compare
 from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, false_redirects, faults_of, lasts_of, redirected
-from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
+from driftmap.audit.observed import Answer, Filed, Logs, Paths, Repeat, Truths
 from driftmap.audit.solving.calibration import Gaps, Loads, errors_of, loads_of
 from driftmap.audit.solving.normal import UnsolvableError
 from driftmap.audit.solving.problem import MINE, UNKNOWN, pooled, pose_named, used_of
@@ -85,11 +85,14 @@ class Auditor:
         desks: Desks | None = None,
         unlogged: Mapping[int, int] | None = None,
         renamed: Mapping[int, int] | None = None,
+        paths: Paths | None = None,
     ) -> None:
         """Large evidence goes to `desks`: by default, `workers` of them on this machine.
 
-        `unlogged` is as in `Observations`. `renamed` has the old id of each drive that was given a new one.
+        `unlogged` and `paths` are as in `Observations`. `renamed` has the old id of each drive that was given
+        a new one.
         """
+        self._paths = paths or (lambda _: None)
         self._unlogged, self._renamed = unlogged or {}, {} if renamed is None else renamed
         self._read, self._workers, self.limits = logs, workers, limits or Limits()
         self._say = progress or (lambda _: None)
@@ -208,8 +211,10 @@ class Auditor:
         strays = [s for s, f in zip(snapshots, findings, strict=True) if not (f.compared and f.near)]
         if not strays or entry.second_starts >= _SECOND_STARTS:
             return findings
-        # The answers may have found a better minimum than the audit did.
+        # The answers may have found a better minimum than the audit did. Between the poses that a snapshot
+        # gives, the others may have minima of their own.
         entry.second_starts += 1
+        strays = [replace(s, poses=self._paths(s.robot) or s.poses) for s in strays]
         first, entry.solution = entry.solution, self._plain(snapshots[0].evidence, strays, entry.solution)
         return findings if entry.solution is first else self._compare(snapshots, entry.solution)
 

@@ -10,12 +10,14 @@ from typing import Literal
 
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import Estimates
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import LinkEvent, Truth
 
 # One robot's raw measurements in `seq` order. It may be called many times, and in forked processes.
 Logs = Callable[[int], Iterable[Measurement]]
 Truths = Callable[[Sequence[int]], Truth | None]  # The truth, with at least these robots' part of it.
+Paths = Callable[[int], Estimates | None]
 Shelf = Callable[[int, int], bytes]  # A robot's answer, by the number under which it was filed.
 
 
@@ -163,6 +165,8 @@ class Observations:
     failures: Sequence[str] = ()  # Such as a robot that crashed. Any one fails the run.
     notes: Sequence[str] = ()
     stations: Sequence[int] = ()  # The robots that are fixed radios. They are judged as the others are.
+    # By robot: all its poses at the end, if they were saved. The batch solve may start from there.
+    paths: Paths | None = None
     legs_of: Legs | None = None  # The clearances that a client gets from a planner's map.
     stops: Sequence[Stop] = ()
 

@@ -86,7 +86,9 @@ def audit(
 
     `drafts` is given what is known so far: before the first solve, and now and then after.
     """
-    auditor = Auditor(run.logs, run.truth, progress, workers or core_count(), limits, desks, run.unlogged)
+    auditor = Auditor(
+        run.logs, run.truth, progress, workers or core_count(), limits, desks, run.unlogged, paths=run.paths
+    )
     return audit_with(run, auditor, drafts)
 
 

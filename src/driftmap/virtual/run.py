@@ -16,6 +16,7 @@ from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import DEFAULT_ENGINE
 from driftmap.formats import DataSet
 from driftmap.model.source import Source, relays_of, stations_of
+from driftmap.robot.admission import MAX_ID
 from driftmap.robot.log import Log
 from driftmap.virtual.fleet import CALM_S, VirtualFleet
 from driftmap.virtual.questions import ask, ask_all, read_back_of
@@ -97,6 +98,7 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         channel_use=channel_use,
         notes=getattr(source, "notes", ()),
         stations=stations_of(source),
+        paths=lambda robot: fleet.engine(robot).poses(0, MAX_ID, 1) if robot in fleet.up else None,
     )
 
 

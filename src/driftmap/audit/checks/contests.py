@@ -1,20 +1,25 @@
 """Where priors and surveys contradict each other, and no majority says which are right."""
 
 import math
+from dataclasses import replace
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.compare import turns_rad
-from driftmap.audit.repeats import once
+from driftmap.audit.repeats import once, originals
 from driftmap.audit.solving.problem import MINE, UNKNOWN, Factors, factors_of
+from driftmap.audit.solving.ranges import is_partial
 from driftmap.audit.solving.solution import Optimum, Solution
 from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import ANCHORS, Kind, Table
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.beliefs import Evidence
 
-_MOST_RIVALS = 60
+_MOST_RIVALS, _MOST_SOLVES = 60, 16
 _TIE = 16.0  # In χ²: odds of 3,000 to 1.
 _LEAST_REDUNDANCY = 1e-9
 
@@ -64,6 +69,33 @@ def contested(used: dict[Kind, Table], suspects: Suspects, solution: Solution) -
             moved_m = most_m if is_even else min(_tie_m(kept, rivals, n, solution), most_m)
             out, sway_m = out | (is_pulled & (moved_m > 0)), max(sway_m, moved_m)
     return out, sway_m
+
+
+def sway_by_a_placing_m(
+    auditor: Auditor, evidence: Evidence, suspects: Suspects, solution: Solution
+) -> float:
+    """The same as `_tie_m`, where a few surveys of plan or height alone are all that holds the map.
+
+    A rival may then tip or roll the map further than a linear test can see. So each exchange is solved.
+    """
+    used, most_m = auditor.anchors(evidence), 0.0
+    if Kind.PRIOR in used or not (kept := used.get(Kind.SURVEY)) or not is_partial(kept.root).any():
+        return 0.0
+    aside = filter(None, (x.get(Kind.SURVEY) for x in (suspects.good_aside, suspects.false_aside)))
+    rivals = [name for table in aside for name in zip(table.robot, table.seq, strict=True)]
+    if len(kept) * len(rivals) > _MOST_SOLVES:
+        return 0.0
+    surveys = Table.joined([x for log in auditor.whole_logs(evidence) if (x := log.tables.get(Kind.SURVEY))])
+    names, copies = np.column_stack([surveys.robot, surveys.seq]), originals(Kind.SURVEY, surveys)
+    for rival, loser in product(rivals, zip(kept.robot, kept.seq, strict=True)):
+        losers = names[copies == copies[(names == loser).all(axis=1)]]
+        rejected = np.vstack([evidence.rejected[(evidence.rejected != rival).any(axis=1)], losers])
+        other = auditor.solved_plainly(replace(evidence, rejected=np.unique(rejected, axis=0)))
+        if other and 2 * (other.cost - solution.cost) < _TIE * max(solution.fit, 1.0):
+            tags = np.intersect1d(solution.variables.tag_ids, other.variables.tag_ids)
+            moves = np.subtract(*(x.means(x.variables.landmarks(tags), MINE) for x in (solution, other)))
+            most_m = max(most_m, float(np.linalg.norm(moves[:, : other.group.dim], axis=1).max()))
+    return most_m
 
 
 def _linear(anchors: list[Factors], solution: Solution) -> _Linear:

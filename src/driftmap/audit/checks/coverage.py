@@ -15,7 +15,6 @@ import numpy as np
 from scipy.special import chdtrc
 
 from driftmap.audit.checks.bending import nearest_poses
-from driftmap.audit.solving.problem import MINE
 from driftmap.audit.solving.solution import Solution
 from driftmap.model.arrays import Floats, Ints
 
@@ -60,15 +59,19 @@ def chance_of(chances: list[float], keeps_false: bool) -> float:
     return min([1.0, *(chance * len(_SHARES) for chance in tried)])
 
 
-def joint_chance(solution: Solution, variables: Ints, true: Floats, widening: float) -> float:
-    """That errors drawn from the batch's covariance, with sigmas so many times as wide, are as far out."""
-    dim, rows = solution.group.dim, np.flatnonzero(solution.ties.tied(variables, MINE))
+def joint_chance(solution: Solution, variables: Ints, origins: Ints, true: Floats, widening: float) -> float:
+    """That errors drawn from the batch's covariance, with sigmas so many times as wide, are as far out.
+
+    Each true position is in the frame of its origin, and is NaN if it is not known there.
+    """
+    dim = solution.group.dim
+    rows = np.flatnonzero(solution.ties.tied(variables, origins) & np.isfinite(true).all(axis=1))
     if not len(rows := rows[:: 1 + len(rows) // _JOINED]):
         return 1.0
-    variables = variables[rows]
-    errors = solution.means(variables, MINE)[:, :dim] - true[rows]
-    positions = [f for v in variables for f in solution.coordinates(np.array([v]), MINE)[:dim]]
-    turns_rad2 = np.einsum("nii->n", nearest_poses(solution, variables, MINE)[:, dim:, dim:])
+    places = [(variables[[n]], int(origins[n])) for n in rows]
+    errors = np.vstack([solution.means(*place)[:, :dim] for place in places]) - true[rows]
+    positions = [f for place in places for f in solution.coordinates(*place)[:dim]]
+    turns_rad2 = np.array([nearest_poses(solution, *place)[0, dim:, dim:].trace() for place in places])
     slack_m2 = _ROUNDING_M**2 + _BENDS_TOGETHER * turns_rad2 * np.square(errors).sum(axis=1)
     covariance = (solution.bound_of(positions) + np.diag(np.repeat(slack_m2, dim))) * widening**2
     return float(chdtrc(errors.size, errors.ravel() @ np.linalg.solve(covariance, errors.ravel())))

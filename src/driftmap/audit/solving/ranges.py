@@ -2,6 +2,7 @@
 
 A *part* is a landmark that nothing but ranges measures, or poses and their landmarks that nothing but ranges
 ties to the rest. Each is moved as a whole, from starts all around, to wherever its ranges fit.
+Surveys of plan or height alone can allow two placings too, so a whole map that has no prior may be a part.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -13,6 +14,7 @@ from scipy.optimize import least_squares
 from driftmap.audit.solving.descent import Minimum
 from driftmap.audit.solving.problem import MINE, Factors, Model, Problem
 from driftmap.audit.solving.ties import Skeleton
+from driftmap.audit.tables import Kind
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -20,6 +22,7 @@ _NO_BEARING_RAD, _ARC_RAD = 0.5, 0.04
 _STARTS, _SAMPLE = 6, 400  # For each coordinate of the move; and of a part's ranges.
 _APART_M = 0.5
 _TIE, _HOPELESS = 50.0, 1e4  # In χ²: after a solve, and before one.
+_VALLEY_SIGMAS = 3.0  # Surveyed tags that may be a placing apart within so many have more than one.
 _MOST_WORK = 300_000  # Solves from other sides, times their variables.
 
 
@@ -33,7 +36,7 @@ def is_a_range(factors: Factors) -> Bools:
 class Part:
     problem: Problem
     variables: Ints
-    ranges: Factors  # Those between it and what is placed before it.
+    ranges: Factors  # Those between it and what is placed before it. Or a whole map's surveys.
 
     @property
     def is_a_landmark(self) -> bool:
@@ -91,6 +94,7 @@ def parts_of(problem: Problem) -> Iterator[Part]:
     """In an order in which each can be placed. The mine's frame comes first, and is none."""
     ranges = [f.where(is_a_range(f)) for f in problem.factors if is_a_range(f).any()]
     if not ranges:
+        yield from _partly_surveyed(problem)
         return
     skeleton = Skeleton.of(replace(problem, factors=[f.where(~is_a_range(f)) for f in problem.factors]))
     labels = np.arange(skeleton.count)
@@ -110,6 +114,21 @@ def parts_of(problem: Problem) -> Iterator[Part]:
         if len(rows):
             yield Part(problem, np.flatnonzero(is_own), across.where(rows))
         is_placed |= is_own
+
+
+def is_partial(roots: Floats) -> Bools:
+    """Which surveys give no point, as one of plan or height alone."""
+    return np.asarray(np.linalg.svd(roots, compute_uv=False)[:, -1] < 1 / _APART_M)
+
+
+def _partly_surveyed(problem: Problem) -> Iterator[Part]:
+    """If all its poses are rigid with each other, and only surveys tie them to the mine."""
+    for surveys in (f for f in problem.factors if f.kind is Kind.SURVEY and is_partial(f.root).any()):
+        rest = Skeleton.of(replace(problem, factors=[f for f in problem.factors if f is not surveys]))
+        if set(rest.clusters(problem.group.dim)[1:].tolist()) == {1}:
+            own = np.union1d(np.arange(1, rest.first_landmark), rest.sights[:, 1])
+            if len(seen := surveys.where(np.isin(surveys.b, own))) >= problem.group.dim:
+                yield Part(problem, own, seen)
 
 
 def placed(parts: Sequence[Part], state: Floats, hints: Sequence[Snapshot]) -> Floats:
@@ -151,7 +170,12 @@ def on_better_sides(
         apart_m = np.linalg.norm(gaps, axis=1).max() if excess < _TIE else 0.0
         if part.is_on_an_arc(best.state):
             apart_m = max(apart_m, 2 * np.abs(part.ranges.value[:, 0]).mean())
-        tied |= dict.fromkeys(part.variables.tolist() if apart_m else (), float(apart_m))
+        unsure = part.variables
+        if part.ranges.kind is Kind.SURVEY:  # That leaves its frame open, and excuses no tag's error bars.
+            unsure, dim = unsure[unsure < part.problem.variables.first_landmark], part.problem.group.dim
+            loosest_m = np.linalg.eigvalsh(best.triangle.marginals[part.ranges.b, :dim, :dim]).max() ** 0.5
+            apart_m = max(apart_m, _APART_M * (_VALLEY_SIGMAS * loosest_m > _APART_M))
+        tied |= dict.fromkeys(unsure.tolist() if apart_m else (), float(apart_m))
     if not all(part.is_a_landmark for part in parts) and len(parts) > 1 and solves > 0:
         # A path and the landmarks that place it can only change sides together.
         other, dim = solved(_all_mirrored(parts, best.state)), parts[0].problem.group.dim

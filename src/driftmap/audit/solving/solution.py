@@ -64,6 +64,7 @@ class Posterior(Optimum, ABC):
     redundancy: int
     last_step_m: float
     # The variables that ranges alone hold, and how far off a mirror image or an arc fits about as well.
+    # Also the poses of a map that its surveys allow a second placing.
     ambiguous: dict[int, float] = field(default_factory=dict, kw_only=True)
     is_adrift: bool = field(default=False, kw_only=True)  # As in a `Minimum`.
     # By variable, the columns of `calibration.errors_of`. They are found only once an answer looks wide.

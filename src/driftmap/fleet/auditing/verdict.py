@@ -31,6 +31,7 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
+from driftmap.model.beliefs import Estimates
 from driftmap.model.source import Source, Truth, stations_of, vehicles_of
 
 _COPIED_BYTES = 1_000_000_000  # Beyond this much in all, the final answers stay on their own machines.
@@ -247,9 +248,17 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         failures=[failure for record in records for failure in record.failures],
         notes=list(dict.fromkeys([*getattr(source, "notes", ()), *(n for r in records for n in r.notes)])),
         stations=stations_of(source),
+        paths=partial(_path_of, shelf, records),
         legs_of=legs_of,
         stops=[stop for record in records for stop in record.stops],
     )
+
+
+def _path_of(shelf: Shelf, records: Iterable[MachineRecord], robot: int) -> Estimates | None:
+    for sample in (x for record in records for x in record.trajectories if x.robot == robot):
+        if sample.number is not None:
+            return estimates_from_json(msgspec.json.decode(shelf(robot, sample.number), type=PosesJson).poses)
+    return None
 
 
 def _fed_unseen(source: Source, records: Iterable[MachineRecord]) -> dict[int, int]:
@@ -289,14 +298,12 @@ def _write_map(
     if not isinstance(day := today(source), DataSet):
         return []
 
-    def bodies(samples: Iterable[Sample]) -> dict[int, bytes]:
-        return {s.robot: shelf(s.robot, s.number) for s in samples if s.number is not None}
-
-    answers = bodies(sample for record in records for sample in record.answers)
-    paths = bodies(sample for record in records for sample in record.trajectories)
-    landmarks = {robot: Snapshot.from_json(body).landmarks for robot, body in answers.items()}
-    poses = {
-        r: estimates_from_json(msgspec.json.decode(body, type=PosesJson).poses) for r, body in paths.items()
+    answers = (sample for record in records for sample in record.answers)
+    landmarks = {
+        s.robot: Snapshot.from_json(shelf(s.robot, s.number)).landmarks
+        for s in answers
+        if s.number is not None
     }
+    poses = {robot: path for robot in source.robots if (path := _path_of(shelf, records, robot))}
     firsts = {r: source.first_pose(r) for r in source.robots} if isinstance(source, FurtherShift) else {}
     return write_map(day, landmarks, poses, folder.path / "map.g2o", firsts)

@@ -98,7 +98,7 @@ class Sweep:
         fleet = VirtualFleet(source, engine, seed)
         asked, looks = _plan_questions(fleet, seed, self.cut_off), _plan_looks(fleet, seed, self.settle_s)
         run = observe(fleet, self.settle_s)
-        scorer, auditor = Scorer(source, run), Auditor(run.logs, run.truth)
+        scorer, auditor = Scorer(source, run), Auditor(run.logs, run.truth, paths=run.paths)
         answers = [snapshot for answer in run.answers if (snapshot := answer.snapshot())]
         figures, report = scorer.of_answers(answers), audit_with(run, auditor)
         figures |= of_report(report) | of_radio(source)
