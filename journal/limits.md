@@ -18,6 +18,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
 | a bias of wheels or gyro that too few tags have shown | with no tags, a straight drive on a biased gyro is, byte for byte, an arc on a sound one, where error bars over 1.2 times the batch's are inflated. After 10 s of tags a bias of 0.1°/s is about one sigma of its estimate. The two kinds of log then differ by 0.17 in total variation, so a rule that widens half of the biased drives widens a third of the sound ones. The status's `calibration` bounds what is left, or says null (`test_calibration_limits.py`, as for the next three) |
+| among tags, a bias that the whole log shows by under 4.3 sigma | [a central test misses it too](#a-bias-that-is-likely-but-not-sure). The status's `calibration` bounds it (`test_one_that_it_shows_by_less`) |
 | a camera that is late, on a vehicle that has never changed its speed or its turn, and has only its prior to go by | steps and sightings are exactly those of a vehicle one step behind. There the prior is one step off, or all the tags are. `camera_lag_poses` has no bound |
 | a wrong tag size on a robot that shares no ground, and has one anchor | seeing every tag 5% too far gives the log of wheels that are 5% short, in a mine that is 5% larger. Covering both would inflate the commoner case. `wheel_scale` says which was chosen |
 | an inclinometer's offset, on a straight drive that nothing else levels | the log is that of a ramp of that slope. `tilt_pitch_rad` has no bound |
@@ -25,6 +26,8 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a run of closures that alone places a path, against one survey on that path | either the run is 30 m off, or the robot is 30 m further on and the survey is off. The claims are the same, with one mistake in each. The means follow the run, which alone makes a frame, and the conflict is listed and covered (`tests/outliers/test_short_runs.py`) |
 | a false survey of a tag that nobody has sighted, or a false prior that nothing checks | hang the tag where the survey says, or move the robot and all that it alone saw. Every log is the same to the byte, and there the anchor is true and wide error bars are inflated. The answer says so: [`protection_m`](protection-levels.md) is null |
 | two false surveys that agree, against one true prior | move the path and its tags to the surveys. The data are the same, the surveys are true and the prior is false, which is one mistake for two. `protection_m` is null for every place |
+| two false surveys that agree with a true third by chance | the same. All but the prior pass their tests, as in a mine where that prior is the one mistake. A tag was 87 sigma off, and every tag is within its `protection_m` (`test_if_they_agree_with_a_third`) |
+| two false surveys among four that each give one axis | three such surveys place a flat map exactly, so any three fit, and one mistake explains them as well as two. A tag was 1,500 sigma off. The path stays in a local frame, and `protection_m` is null for every tag in the mine's (`test_where_one_mistake_explains_them`) |
 | a prior or step whose one witness is a tag, a run of up to four closures, or a lone sighting over 10 m from its tag | move the robot, and all that it alone saw, until that witness fits. The claims are the same, and the prior is false where before the tag had moved, the run was false or the id was junk. Those happen daily, and a cover for each would blur a sound map by up to the mine's length. The tag is `disputed` or the others are rejected, and `protection_m` is null (`tests/outliers/test_silent_losses.py`) |
 | two false surveys, of which nothing else checks one | without the witness that they drive out, the data are those of a mine in which that one is true, and which has no more mistakes. Every tag is within its `protection_m` (the same file) |
 | a lone wrong id in a file whose tracks have tails as long | it is, to the byte, the file in which that sighting is one more of those, and whose user wants its optimum. A note names the line and `sightings=judged` (`tests/formats/test_lone_wrong_ids.py`) |
@@ -40,6 +43,8 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
 | two mines with no surveys, no grid and the same spacing of tags | a day in one has the data of a day in the other, so `--from` takes it |
+| a drawing in degrees whose first vertex has moved, read with no fleet and no `origin` | two mines share that drawing and that map: one was measured from today's portal, and one from 3 m within. The answer says `is_origin_assumed` (`test_with_no_grid_a_moved_portal`) |
+| three edits of a drawing renumber its tags, unless it runs with `--from` | the grown drawing has two pasts, whose tags no one numbering suits (`test_a_drawing_that_has_two_pasts`) |
 | one or two old measurements in a new day | equal values that few are what two honest drives can give |
 | a lone closure between two frames counts as rejected | a false one gives the same data, and would put a whole frame in the wrong place |
 | a dead robot's part of an unsound sum stays out | a sum can't be taken apart, and the measurements died with their owner |
@@ -56,3 +61,18 @@ known issues, or one of these. The test for being here is that two worlds give a
 | wheels that spin unseen, against up to four closures from one spot | the data are those of sound wheels and one false run, which is far more common. A stand is covered even then, and so is [any slip against a prior or survey](ties-that-no-contest-saw.md) |
 
 A second reader [did not accept](check-of-changed-judges.md#the-new-limits) the proofs for a mild closure beyond an old disk's guard, for a long new drive whose neighbours have all restarted, or for notes lost before the upgrade. The first is now used, and its owner says that it is unsure. Neighbours now store their marks, and the robot without notes now says what it may lack.
+
+## A bias that is likely, but not sure
+
+A gyro's bias of 0.1°/s, over 150 m among tags, left poses 9 sigma off. This was the borderline case, so the robot was set beside an oracle: a likelihood-ratio test that has every raw measurement, is told the kind of fault, and shares no code with it.
+At one false alarm in 100,000, which is about one in a shift of 400 robots, the oracle's gate is 4.42 sigma.
+
+| of 82 drives, at 0.1 and 0.15°/s, the oracle shows | drives | the robot's worst miss | the true bias is within the status's bound |
+| --- | --- | --- | --- |
+| 4.40 to 8.7 sigma | 59 | 1.0 to 2.9 sigma | in all |
+| 1.8 to 4.16 sigma | 23 | 7 to 16 sigma | in all |
+
+So the robot covers every bias that the oracle can see, and its own gate is a little lower. The drive of the old test shows 3.92.
+
+This is a choice of odds, and less firm than two worlds with the same bytes. At one false alarm in 1,000 the oracle would see 15 of those 23, but a sound drive has shown 3.1 sigma, and a sum that one of 400 sound robots has widened stays wide.
+Always carrying the bias as an unknown would widen every sound robot's last pose 1.5 times, which the audit fails as inflated.

@@ -72,17 +72,21 @@ def test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution(trigger):
     assert finding.near, f"it is settled off the batch by {finding.worst_m:.3f} m"
 
 
-@open_bug_with_control(REJECTED, "its true steps and prior go out with its sightings")
-def test_a_robot_that_is_named_noisy_out_of_reach_keeps_its_steps(trigger):
+def with_a_noisy_robot(is_out_of_reach):
     mine = Mine(0, 50).hang_tags(8)
     mine.drive(1, [cruise(20, 1.5)], Camera(0.05 / 7, 0.01 / 7, roughness=7), start_m=10)
     for robot in 0, 2:
         mine.drive(robot, [cruise(40, 1)], start_m=5, start_s=60)
     table = Table(mine.logs())
     table.run_until(55)
-    if trigger:
+    if is_out_of_reach:
         table.isolate(1)
-    told = Told(mine, table.rest(), 0)
+    return mine, table.rest()
+
+
+@open_bug_with_control(REJECTED, "its true steps and prior go out with its sightings")
+def test_a_robot_that_is_named_noisy_out_of_reach_keeps_its_steps(trigger):
+    told = Told(*with_a_noisy_robot(trigger), 0)
     told.require_kept("odometry", but=2)
     told.require_kept("pose_prior")
 

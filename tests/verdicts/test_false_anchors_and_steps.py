@@ -9,9 +9,10 @@ from driftmap.audit.auditor import Auditor
 from driftmap.geometry import GROUPS
 from driftmap.robot.queries import JointQuery
 from tests.engines.clustered.fleet.test_calibration import converged
-from tests.open_bugs import open_bug, with_control
+from tests.open_bugs import with_control
 from tests.outliers import worlds
 from tests.outliers.stories import belief_of
+from tests.outliers.test_silent_losses import assert_protected
 from tests.verdicts.mines import (
     UNMEASURED,
     Camera,
@@ -222,13 +223,19 @@ def test_time_stamps_as_pose_ids_change_no_verdict():
     played(mine).require_narrow()
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [pytest.param(59, marks=open_bug(MISSED, "by chance they agree with a third, against one prior")), 77],
-)
-def test_two_false_surveys_that_beat_true_claims_are_covered(seed):
-    claims, _, tags = worlds.world(GROUPS[2], seed, ["survey", "survey"])
+def test_two_false_surveys_that_beat_true_claims_are_covered():
+    claims, _, tags = worlds.world(GROUPS[2], 77, ["survey", "survey"])
     assert worlds.worst_sigmas(belief_of(GROUPS[2], claims), tags) < 6, MISSED
+
+
+def test_if_they_agree_with_a_third_by_chance_every_tag_is_within_its_protection_level():
+    """All but the prior pass their tests, as they would if that one prior were the false one."""
+    claims, false, _ = worlds.world(GROUPS[2], 59, mistakes := ["survey", "survey"])
+    [lost] = belief_of(GROUPS[2], claims).rejected
+    assert lost not in false and lost.factor.poses
+    rest = belief_of(GROUPS[2], [claim for claim in claims if claim is not lost])
+    assert not (rest.rejected or rest.conflicts)
+    assert_protected(GROUPS[2], 59, mistakes)
 
 
 def require_last_pose_protected(mine, robot):

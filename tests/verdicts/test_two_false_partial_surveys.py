@@ -1,11 +1,14 @@
 """Two false surveys among a few that each give one axis, with no prior."""
 
+import json
+
 import numpy as np
 import pytest
 
-from tests.open_bugs import open_bug, with_control
+from driftmap.robot.queries import JointQuery
+from tests.open_bugs import with_control
 from tests.verdicts.mines import UNMEASURED, Mine, cruise
-from tests.verdicts.told import MISSED, played
+from tests.verdicts.told import played
 
 
 @with_control
@@ -30,12 +33,17 @@ def drawn(seed):
     return mine
 
 
-OPEN = {32: "one mistake explains four surveys as well as two do"}
-
-
-@pytest.mark.parametrize(
-    "seed",
-    [17, 26, 38, 62, 1127, *(pytest.param(seed, marks=open_bug(MISSED, why)) for seed, why in OPEN.items())],
-)
+@pytest.mark.parametrize("seed", [17, 26, 38, 62, 1127])
 def test_and_so_are_two_among_a_few(seed):
     played(drawn(seed)).require_covered()
+
+
+def test_where_one_mistake_explains_them_as_well_as_two_no_place_is_said_to_be_protected():
+    """Three of the four fit exactly, as they would in a mine that lay so, and had one false survey."""
+    told = played(mine := drawn(32))
+    assert sum(each["false"] for each in mine.of_kind("survey")) == 2
+    assert len(told.snapshot.evidence.rejected) == 1 and told.finding().fit < 1.1
+    tags = told.snapshot.landmarks
+    placed = tags.ids[np.array(tags.frames) == "mine"].tolist()
+    answer = json.loads(told.table.query(0, JointQuery(tuple(placed), ())))
+    assert placed and answer["protection_m"] == [None] * len(placed)

@@ -76,12 +76,16 @@ def test_stamps_that_stall_and_burst_change_nothing(lag_poses, stall_s, every_s)
     assert (verdict := converged(told.table)).held, verdict.detail
 
 
+def replayed_at_two_rates(seed, slowing=0.5):
+    mine = Mine(seed, 50).hang_tags(6)
+    mine.drive(0, [go(15, 2), stop(1), go(15, 3), stop(1), go(15, 2)], Camera(lag_poses=2), hz=10)
+    for each in mine.measurements[0]:
+        each["t"] += max(each["t"] - 15, 0) * slowing
+    return mine
+
+
 @pytest.mark.long
 @open_bug_with_control(DISPUTED, "a lag is one time for a whole drive")
 @pytest.mark.parametrize("seed", [14, 17])
 def test_a_replay_that_changes_its_rate_disputes_no_tag(seed, trigger):
-    mine = Mine(seed, 50).hang_tags(6)
-    mine.drive(0, [go(15, 2), stop(1), go(15, 3), stop(1), go(15, 2)], Camera(lag_poses=2), hz=10)
-    for each in mine.measurements[0]:
-        each["t"] += max(each["t"] - 15, 0) / 2 * trigger
-    played(mine).require_undisputed()
+    played(replayed_at_two_rates(seed, 0.5 * trigger)).require_undisputed()
