@@ -190,6 +190,7 @@ class Ends:
         keys = {int.from_bytes(key[len(NOTE) :]): key for key in notes if key.startswith(NOTE)}
         self.pages: SortedDict[int, int] = SortedDict(dict.fromkeys(keys, 0))  # Each with its last change.
         self._unkept: set[int] = set()
+        self.has_first_words = False  # Whether an end on one of those pages had heard nothing before.
         self._idle_with: set[int] = set()  # Peers.
         for page, key in keys.items():
             self._shelf.put(page, note := notes.pop(key))
@@ -229,13 +230,17 @@ class Ends:
             self._stale.update(numbers[found.stale].tolist())
         for page in {*run.pages, *numbers.tolist()}:
             body = data[size * numbers.searchsorted(page) : size * numbers.searchsorted(page, side="right")]
-            if body != self._shelf.get(page):
+            if body != (before := self._shelf.get(page)):
+                self.has_first_words |= self._heard_in(body) > self._heard_in(before)
                 self._unsaved.add(page)
                 self._unkept.add(page)
                 self._shelf.put(page, body)
                 self.pages[page] = next(self._changes)
                 if not body:
                     del self.pages[page]
+
+    def _heard_in(self, page: bytes | None) -> int:
+        return int(np.frombuffer(page or b"", self._type)["heard"].sum())
 
     def mark_kept(self, page: int, versions: Mapping[Key, int]) -> None:
         """Those of its ends that have heard nothing newer. It changes no force."""
@@ -265,7 +270,7 @@ class Ends:
 
     def take_unkept(self) -> set[int]:
         """The pages that may have heard something since the last call."""
-        pages, self._unkept = self._unkept, set()
+        pages, self._unkept, self.has_first_words = self._unkept, set(), False
         return pages
 
     def has_heard(self) -> bool:

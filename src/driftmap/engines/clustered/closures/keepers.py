@@ -31,7 +31,7 @@ from driftmap.system.history import HISTORY, Appender, History
 _NUMBERS_NOTE, _LIFE_NOTE, _KEPT_NOTE = b"cn", b"cj", HISTORY + b"ends/"
 KEEPERS_NOTES = _LIFE_NOTE, _KEPT_NOTE
 _LIFE = Struct(">qq")  # With its robot.
-_GAP_S = 5.0  # Between a robot's letters to its keepers, while it drives.
+_GAP_S = 5.0  # Between a robot's letters of restated ends to its keepers, while it drives.
 _LEAST_VARIANCE = 1e-10
 _NO_LIMIT = 2**30
 
@@ -69,15 +69,18 @@ class Depositor:
             self._confirmed.append(self._sent.pop(item.seq))
 
     def step(self, now_s: float, hops: Mapping[int, int], believed: Believed, flush: bool) -> None:
-        """Copies go behind the closures that are being agreed."""
+        """Copies go behind the closures that are being agreed. A first one waits for nothing else.
+
+        Its term may be in every map within a second, and a wipe would then leave the force to the peer alone.
+        """
         confirmed, self._confirmed = self._confirmed, []
         for page in sorted({sent.page for sent in confirmed}):
             self._ends.mark_kept(page, {x.end: x.version for x in confirmed if x.page == page})
         for number in [number for number, sent in self._sent.items() if sent.keeper not in hops]:
             self._post.settle((sent := self._sent.pop(number)).keeper, (Says.KEEP, number))
             self._unkept.add(sent.page)
-        is_due = (flush or now_s >= self._sent_s + _GAP_S) and not self._post.expects_any()
-        if not (is_due and len(hops) > 1 and self._robot in believed.lives):
+        is_due = flush or self._ends.has_first_words or now_s >= self._sent_s + _GAP_S
+        if not (is_due and len(hops) > 1 and self._robot in believed.lives) or self._post.expects_any():
             return
         pages, self._unkept = self._unkept | self._ends.take_unkept(), set()
         for peer in [peer for peer in self._only_with if hops.keys() != {self._robot, peer}]:
