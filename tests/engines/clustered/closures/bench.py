@@ -119,6 +119,7 @@ class Bench:
         self.robots[robot] = Closures(
             self.group,
             robot,
+            self.lives[robot],
             dict(self.notes[robot]),
             lambda first, last: log[first : last + 1],
             self.paths[robot],

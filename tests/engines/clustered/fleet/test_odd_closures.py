@@ -65,11 +65,11 @@ def test_a_closure_to_a_robot_of_another_dimension_stalls_both_and_stops_neither
 def test_an_item_that_is_longer_than_a_letter_comes_whole_from_its_parts():
     group, rng = GROUPS[2], np.random.default_rng(0)
     tags, zero = np.sort(rng.integers(2**63, size=300)), np.zeros(3)
-    sender, peer = Post(group, 0), Post(group, 1)
+    sender, peer = Post(group, 0, 0), Post(group, 1, 0)
     sender.reply(1, Ask(5, 0, 7, 9, tags, rng.normal(size=(300, 2)), zero, zero, 0.05 * np.eye(3)))
     parts, _ = sender.send()
     assert len(parts) > 1 and max(len(part.body) for part in parts) <= MAX_LETTER_BYTES
-    assert [item.tags.tolist() for part in parts[::-1] for item in peer.open(part)] == [tags.tolist()]
+    assert [item.tags.tolist() for part in parts[::-1] for item in peer.open(part)[1]] == [tags.tolist()]
 
 
 def test_closures_are_agreed_though_no_ask_or_answer_fits_a_letter(monkeypatch):

@@ -71,3 +71,19 @@ def test_cut_off_as_it_refuses_its_log_it_does_not_answer_from_that_log_for_good
     assert table.included(0)[0] == second
     table.run_for(ROUND_S)
     assert table.included(0)[0][-1][1] == len(swap.first) - 1 < second[-1][1]
+
+
+def test_a_strangers_path_stays_though_its_sum_falls_before_a_restarted_robot_has_solved():
+    swap = Swap(strangers=True)
+    table = swap.table
+    swap.among_strangers()
+    swap.drive_on(900)
+    before = table.included(2)[3]
+    table.kill(2)
+    table.heal()
+    table.partition([1, 2])
+    table.restart(2)
+    while not table.status(2).engine.get("outcasts"):
+        table.run_for(0.1)
+    table.isolate(2)
+    assert table.included(2).get(3) == before

@@ -89,6 +89,14 @@ class Waiting(Generic[T]):
     def holds(self, pose: int) -> bool:
         return pose in self._by_pose
 
+    def drop(self, is_unwanted: Callable[[T], bool]) -> None:
+        for pose, items in list(self._by_pose.items()):
+            if kept := {key: item for key, item in items.items() if not is_unwanted(item)}:
+                self._by_pose[pose] = kept
+            else:
+                del self._by_pose[pose]
+                self._touched.discard(pose)
+
     def take(
         self, has_issued: bool, has_term: Callable[[T], bool]
     ) -> Iterator[tuple[Window | None, list[T]]]:
