@@ -1,6 +1,7 @@
 """What the search excuses while one id names two drives, and what it still requires."""
 
 import numpy as np
+import pytest
 
 from driftmap.engines.clustered.belief.used_before import UsedBefore
 from driftmap.engines.clustered.evidence.lineages import Lineage
@@ -25,6 +26,11 @@ def test_but_not_unless_it_says_so(monkeypatch):
 
 def test_a_robot_that_ignores_its_log_is_excused_while_it_is_still_listening():
     assert violation_of(7700) is None
+
+
+@pytest.mark.long
+def test_a_robot_may_answer_by_the_second_log_until_it_has_the_backups_end_again():
+    assert violation_of(41020) is None
 
 
 def test_the_search_notices_a_backup_that_falls_with_the_second_drive(monkeypatch):

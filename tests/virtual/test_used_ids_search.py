@@ -1,5 +1,7 @@
 """Schedules in which two vehicles share an id."""
 
+import pytest
+
 from driftmap.engines.clustered.issuing.marks import Marks
 from driftmap.virtual.aims import used_ids
 from driftmap.virtual.used_ids import trial_of
@@ -16,6 +18,11 @@ def test_the_search_notices_a_first_vehicle_that_yields(monkeypatch):
 
 def test_the_first_vehicles_forces_outlast_the_fall_of_the_seconds():
     assert trial_of(used_ids(9007), "clustered").run().violation is None
+
+
+@pytest.mark.long
+def test_a_closure_is_not_owed_if_the_vehicle_that_it_means_has_died_under_its_new_id():
+    assert trial_of(used_ids(31139), "clustered").run().violation is None
 
 
 def test_a_newcomer_that_is_still_catching_up_does_not_mix_its_log_with_the_first():

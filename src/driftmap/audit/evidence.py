@@ -3,6 +3,7 @@
 import hashlib
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import replace
+from types import MappingProxyType
 from typing import TypeVar
 
 import numpy as np
@@ -146,8 +147,17 @@ def absent_solo(evidence: Evidence, log: Log, last: int) -> Ints:
     return seqs[~np.isin(log.kinds[seqs], (Kind.START, *TO_PEERS))]
 
 
+# By robot and seq: the peer that a closure means, if that vehicle had another id when it was posted.
+Meant = Mapping[tuple[int, int], int]
+ALL_AS_NAMED: Meant = MappingProxyType({})
+
+
 def lacking(
-    evidence: Evidence, group: Collection[int], acknowledged: Mapping[int, int], logs: Mapping[int, Log]
+    evidence: Evidence,
+    group: Collection[int],
+    acknowledged: Mapping[int, int],
+    logs: Mapping[int, Log],
+    meant: Meant = ALL_AS_NAMED,
 ) -> tuple[int, int] | None:
     """A `(robot, seq)` of the group that the evidence should hold and doesn't, if there is one.
 
@@ -164,7 +174,7 @@ def lacking(
         for table in (log.tables[kind] for kind in TO_PEERS if kind in log.tables):
             waiting = table.where(np.isin(table.seq, seqs) & np.isin(table.peer, list(group)))
             for seq, peer, pose in zip(waiting.seq, waiting.peer.tolist(), waiting.target, strict=True):
-                if _has_made(logs[peer], pose, acknowledged[peer]):
+                if meant.get((robot, seq), peer) in group and _has_made(logs[peer], pose, acknowledged[peer]):
                     return robot, int(seq)
     return None
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.evidence import lasts_of
+from driftmap.audit.report import SETTLE_LIMIT_S
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Measurement, Odometry, Survey
@@ -128,6 +129,15 @@ class MixUp:
     def knows_of_both(self, robot: int) -> bool:
         """Whether it says that it has dropped a drive."""
         return bool(self._fleet.status(robot).engine.get("outcasts"))
+
+    def lingers_on(self, robot: int) -> bool:
+        """Whether it still answers by the second log, and rightly. It may do so while it is on standby."""
+        fleet, lasts = self._fleet, lasts_of(self._fleet.engine(robot).evidence())
+        is_early = 0 <= fleet.now_s - self._drive.renamed_s <= SETTLE_LIMIT_S
+        if not (is_early and self._new not in lasts and self.kept <= lasts.get(0, -1) < len(self._log)):
+            return False
+        finding = self._auditor.examine(fleet.snapshot(robot))
+        return finding.compared and finding.near and finding.smallest_ratio >= 1
 
     def _rename(self) -> None:
         fleet, receipts = self._fleet, self._fleet.hosts[0].acknowledgements
