@@ -6,13 +6,13 @@ first. Then all its earlier terms would leave the belief, for good if the contac
 Any two formers are apart, or one has the other, since boundaries only grow and absorb each other.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
-from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
+from driftmap.engines.clustered.sums.coverage import rows_meet, without_rows
 from driftmap.engines.clustered.sums.held import BOUNDARY, HeldSum
-from driftmap.engines.clustered.wire.sums import Head, Rows
+from driftmap.engines.clustered.wire.sums import Account, Head
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.model.messages import SumNews
 
@@ -31,28 +31,29 @@ class Former:
     def term(self) -> Addressed:
         return Addressed.from_bytes(self.body)
 
-    @cached_property
-    def rows(self) -> Rows:
-        return self.term.share.account.ranges.tolist()
-
-    @cached_property
-    def needs(self) -> Rows:
-        return self.term.share.account.needs.tolist()
+    @property
+    def account(self) -> Account:
+        return self.term.share.account
 
 
 def earlier_boundaries(whole: SumNews) -> Iterator[Former]:
-    """At the versions between that sum's bodies."""
-    held = HeldSum(whole.sum)
+    """At the versions between that sum's bodies, the newest first."""
+    held, versions = HeldSum(whole.sum), []
     for body in whole.bodies[:-1]:
         if held.add(0, [body], are_all=False).ranges[BOUNDARY]:
-            yield Former.of(held)
+            versions.append(held.as_it_is())
+    yield from map(Former.of, reversed(versions))
 
 
-def standing_in(held: HeldSum, formers: Iterable[Former], met: Coverage) -> list[Former]:
+def standing_in(
+    held: HeldSum, formers: Iterable[Former], is_backed: Callable[[Former], bool]
+) -> list[Former]:
     """Those that have most of that sum's boundary, and whose needs are met."""
-    boundary, taken, found = held.account(BOUNDARY).ranges, Coverage(), []
-    for former in sorted(formers, key=lambda x: (-x.term.share.account.size, x.body)):
-        is_part = not len(without_rows(former.term.share.account.ranges, boundary))
-        if is_part and met.has_all(former.needs) and taken.take(former.rows):
+    boundary, found = held.account(BOUNDARY).ranges, list[Former]()
+    parts = (x for x in formers if rows_meet(x.account.ranges[:1], boundary))
+    for former in sorted(parts, key=lambda x: (-x.account.size, x.body)):
+        rows = former.account.ranges
+        is_apart = not any(rows_meet(rows, other.account.ranges) for other in found)
+        if is_apart and not len(without_rows(rows, boundary)) and is_backed(former):
             found.append(former)
     return found

@@ -28,7 +28,7 @@ def side_with(holdings: Holdings, measurement: Sequence[int], landmarks: Ints) -
     near = [held for _, held in holdings.holding(landmarks)]
     for some in (near, holdings.sums.values()) if holdings.has(robot, seq, seq) else ():
         for held, side in ((held, side) for held in some for side in SIDES):
-            if not len(without_rows(row, held.account(side).ranges)):
+            if not len(without_rows(row, held.account(side).ranges_near(row))):
                 return held.name, side
     return None
 

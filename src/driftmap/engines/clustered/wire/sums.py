@@ -17,7 +17,7 @@ from driftmap.engines.clustered.wire.headings import (
     code_accounts,
     joined,
 )
-from driftmap.engines.clustered.wire.packed_rows import Listed, pack, unpack
+from driftmap.engines.clustered.wire.packed_rows import Listed, meeting, pack, unpack
 from driftmap.engines.clustered.wire.parts import packed
 from driftmap.engines.clustered.wire.table_versions import (
     NO_TABLES,
@@ -32,6 +32,7 @@ from driftmap.system.compiling import compiled
 TICKS_PER_S = 16
 MOST_UNREAD = 8  # Halves with tables. Several are read in little more time than one, from a cold cache.
 MOST_BUNDLED_BYTES = 250  # Composing so few would save less than reading the sum from its first body costs.
+MOST_PLAIN_ROWS = 256  # Of a held account's ranges and needs. More are packed, to an eighth of their size.
 _BUNDLE = 255  # In place of the length of a first half: whole bodies follow, each in a frame.
 Life = tuple[int, int]  # A robot, and one of its lives.
 Rows = Sequence[Sequence[int]]  # Of robot, first seq and last seq.
@@ -40,7 +41,7 @@ Rows = Sequence[Sequence[int]]  # Of robot, first seq and last seq.
 class Account(NamedTuple):
     """The measurements behind a table. Each list is rows of robot, first and last, in order.
 
-    Two of the lists grow with every pass, so a sum that is held keeps them packed.
+    The lists grow with every pass, so a sum that is held keeps them packed.
     """
 
     ranges: Ints  # Of the seqs that it covers.
@@ -71,13 +72,37 @@ class Account(NamedTuple):
     def packed(self) -> "Account":
         """It keeps no larger array alive."""
         ranges, rejected, needs, copies, ticks, misfit, redundancy = self
-        return Account(
-            ranges.copy(), pack(rejected), needs.copy(), pack(copies), ticks.copy(), misfit, redundancy
-        )
+        rest = pack(copies), ticks.copy(), misfit, redundancy
+        if isinstance(self, _LongAccount) or len(ranges) + len(needs) > MOST_PLAIN_ROWS:
+            return _LongAccount._make((pack(ranges), pack(rejected), pack(needs), *rest))
+        return Account(ranges.copy(), pack(rejected), needs.copy(), *rest)
+
+    @property
+    def has_needs(self) -> bool:
+        return bool(len(self[2]))
+
+    def ranges_near(self, wanted: Ints) -> Ints:
+        """At least those that overlap any of the wanted rows."""
+        return meeting(self[0], wanted) if isinstance(self, _LongAccount) else self.ranges
 
     @property
     def size(self) -> int:
-        return int((self.ranges[:, 2] - self.ranges[:, 1]).sum()) + len(self.ranges)
+        ranges = self.ranges
+        return int((ranges[:, 2] - ranges[:, 1]).sum()) + len(ranges)
+
+
+class _LongAccount(Account):
+    """Its ranges and needs are packed too, and are unpacked for whoever asks."""
+
+    __slots__ = ()
+
+    @property
+    def ranges(self) -> Ints:
+        return unpack(self[0])
+
+    @property
+    def needs(self) -> Ints:
+        return unpack(self[2])
 
 
 def own_and_other_needs(term: Account) -> tuple[Rows, Rows]:
