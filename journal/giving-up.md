@@ -30,7 +30,7 @@ What must be done is still done once the allowance is spent: each growth, the lo
 | fleets of up to 12, and a robot's disk from a shift of 400, at minute 15 and at hour 4 | 638 | 722 | 0 |
 
 Those runs had no wrong tag size, and the whole suite then showed what I had missed. With a size 1.2 to 2% off, every pass finds a few more suspects, and four fleets that must settle stalled on the bound of 8 passes.
-With no bound they took up to 16 or more. With 3.5%, the bound on rivals was reached too. So those two bounds are no flaws, and that is an expected failure. The bounds on anchors and on rounds are.
+With no bound they took up to 16 or more. With 3.5%, the bound on rivals was reached too. So those two bounds were no flaws. The one on rivals [has since gone](rivals-in-a-row.md). The bounds on anchors and on rounds are.
 
 **What it costs.** Eight odd logs that gave up at the smaller allowance were solved again with no allowance. Three converged after 10 to 15 s, with as many rejections as the bounded search had. Such logs would have settled, and stall if they need more than the allowance.
 Three still did not settle, and two took over 30 s.

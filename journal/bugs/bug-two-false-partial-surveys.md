@@ -16,8 +16,11 @@ Four of those have only four surveys, so that rejecting any one explains the res
 
 | seed | off by | cause | fix |
 | --- | --- | --- | --- |
-| 26 | 149 sigma | As a rigid body, the map fitted all surveys but one, so no set of two was tried. The full solve then lost a second survey, and so tied with all those sets | If the full solves lose more surveys than the rigid search blamed, the sets of that size are tried too |
+| 26 | 149 sigma | As a rigid body, the map fitted all surveys but one, so no set of two was tried. The full solve then lost a second survey, and so tied with all those sets | If the full solves lose more surveys than the rigid search blamed, the sets of that size are tried too, as ties |
 | 1127 | 1,607 sigma | The wrong explanation strained its surveys, which passed for noise of 3.6 times the variance. So its χ² of 37 counted as 10, and beat the truth's 29 | Placings are compared at one scale |
+
+**A wrong guess.** At first those further sets could also win, and were tried even if the rigid search had blamed nothing. With a tag size 2% off, a rolled map with one "false" survey then beat the rest:
+4 of 12 drives missed the truth and 5 stalled, where one had done each. Now they are only covered, and only if some survey must be false.
 
 Of 150 fresh mines with two false surveys (seeds 1001 to 1448, in threes), two with over four surveys still miss. In 1112 one mistake explains all five.
 In 1229 three conflicts are listed, and none of them is the truth. That was not traced.

@@ -22,6 +22,7 @@ from tests.verdicts.mines import (
     stop,
     turn_round,
 )
+from tests.verdicts.slipping import Slip, posted_until
 from tests.verdicts.told import (
     played,
 )
@@ -61,6 +62,12 @@ def test_the_true_steps_between_outages_are_kept(seed):
     told = played(mine)
     told.require_kept("odometry", but=10)
     told.require_covered()
+
+
+def test_a_row_of_steps_in_doubt_is_one_rival():
+    """Fifty steps lie between two looks. A trial without each of them would use up the allowance."""
+    (table := posted_until(Slip.drawn(106).mine(), np.inf)).run_for(10.0)
+    assert table.status(0).settled, table.status(0).reason
 
 
 @LONG

@@ -7,7 +7,8 @@ import pytest
 
 from driftmap.robot.queries import JointQuery
 from tests.open_bugs import with_control
-from tests.verdicts.mines import UNMEASURED, Mine, cruise
+from tests.verdicts.mines import UNMEASURED, Camera, Mine, cruise
+from tests.verdicts.test_ties_that_go_uncovered import partly_surveyed
 from tests.verdicts.told import played
 
 
@@ -19,6 +20,10 @@ def test_two_false_partial_surveys_are_rejected_or_covered(trigger):
         survey = mine.survey(tag, off_m=off_m * trigger)
         survey["value"][free], survey["sigma"][free] = 0.0, UNMEASURED
     played(mine).require_covered()
+
+
+def test_a_wrong_tag_size_does_not_pass_for_one_false_survey():
+    played(partly_surveyed(10, 0.04, 0, Camera(scale=1.02))).require_covered()
 
 
 def drawn(seed):
