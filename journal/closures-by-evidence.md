@@ -29,8 +29,7 @@ Testers then moved tags by 50 m and 126 m with a vehicle that drove on under the
 ## What is left
 
 - A closure that the meant drive never heard of, and that nothing can test, stays with the id that it names. So it did before the second drive was known.
-  No rule can do better: in `test_untestable_closures_to_a_newcomer` and `test_closures_that_only_the_first_drive_had_heard` the logs differ only in which of the owner's poses are named, and no evidence relates any two paths.
-  One test wants the closures out, and the other in.
+  No rule can do better: with the two vehicles' starting places swapped, every log, record and letter is the same, and the closures mean the other drive. It is [a limit](limits.md).
 - One that the running holder of the id has agreed is not tested against the other drive. It is then within its gate of that holder's pose.
 - A fit counts only if the belief knows the two poses' offset to 1 m. Otherwise a drive with a loose prior would fit everything.
 - Rejected closures of a dead owner stay rejected. No other disk has the measurement or the owner's pin, so they would have to be shared before anybody knows of the second drive.

@@ -11,7 +11,7 @@ was up to 16 mm and 5.5 mrad off with rough sensors, and said "settled". Being o
 | copy whole pages of ends | A page changes two or three times, and a restart can't tell an older copy from one with ends that it lacks |
 | **a neighbour keeps each restatement** | It travels one hop, and comes back by the code that already restores an end from its peer |
 
-**What was built.** `closures/keepers.py`. An end that has heard something new is sent, as its peer would restate it, to the nearest robot that is not that peer. Copies wait behind asks, and nobody's "done" waits for them.
+**What was built.** `closures/keepers.py`. An end that has heard something new is sent, as its peer would restate it, to the nearest robot that is not that peer. An end's first copy [goes at once](bugs/bug-first-copy-of-an-end-waits.md), and later ones every 5 s. Copies wait behind asks, and nobody's "done" waits for them.
 Each life numbers its copies, and notes the last number. So a keeper that hears of a new life returns just what those notes lack: nothing after a plain restart, the last seconds after a power loss, and all after a wipe.
 The ends in folders of earlier releases are copied at the first start.
 

@@ -27,7 +27,7 @@ Two groups that each know one of the vehicles are alike but for their times. So 
 ## What is left
 
 A newcomer whose clock is far behind, and which has had company, passes for the first. If it is in reach it renounces its log, and the running vehicle [waits for that](bugs/bug-wrong-clock-stalls-the-first-vehicle.md).
-If only a courier has met both, that is undecidable: the vehicle hears just what a second drive among strangers does. It stalls until the newcomer is renamed, and then needs a restart. Nothing is lost.
+If only a courier has met both, [it compares their ages](bugs/bug-courier-brings-a-slow-clock.md). If it can't, the vehicle stalls until the newcomer is renamed, and then needs a restart. Nothing is lost.
 
 A copy of a parked vehicle's disk that drives on takes the id. The fleet hears the same bytes if that disk was moved to a spare computer, where the other choice cost 2,454 measurements.
 The parked one leaves the radio and says why, and all that it had stays in the map.

@@ -15,4 +15,8 @@ A client may also post the drive to its old id. A later life that has all the mo
 One equal mark would not do, since two drives may begin with the same hundred surveys. 
 A drive that began on a backup has its marks at other `seq`s. A life whose log agrees with them all now marks those too (`test_nor_does_a_drive_that_began_on_a_backup_count_twice`).
 The first version of that renounced every life of the copy's log, and so erased the backup's own drive. Only the copy and its heirs go now.
-A repost that ends before the moved drive's last first mark, at most 1,024 measurements in, is not known.
+
+**A beginning alone** still counted twice, as 300 measurements did in a test, since a copy needed every first mark up to seq 511. Now it needs those that it is long enough to have, as far as one beyond the drive's first step.
+Two drives may begin with the same surveys and prior, but equal steps are no chance. That costs nothing (`test_nor_does_its_beginning_alone`, for 8 to 511 measurements).
+
+Fewer than eight are not known. A holder has marks at the first prior and the first step, but can't tell which is which. Taking a prior for a step would call a second vehicle at the same dock a copy, and `rename` would then cut its drive.

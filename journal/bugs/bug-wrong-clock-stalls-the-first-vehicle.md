@@ -8,6 +8,6 @@
 
 **Options that lost,** by reasoning. A log could count from its companions' clocks, but then one fast clock would demote a true first drive. The engine could restart itself, but its client would have been refused by then.
 
-**Left.** If only a courier has met both, nobody renounces, and that stays undecidable.
+**Left.** If only a courier has met both, nobody renounces. I called that undecidable, but [the courier can tell](bug-courier-brings-a-slow-clock.md).
 
 **Test.** `test_nor_does_a_wrong_clock_stop_the_running_vehicle_meanwhile`. **Cost.** A true second drive may be acknowledged for 5 s longer, all of which `rename` keeps.

@@ -1,0 +1,23 @@
+# What the search asks while one id names two drives
+
+## The problem
+
+With [the backup's end](bugs/bug-backups-end-falls-with-an-outcast.md) mended, 8 of 60 schedules of `--aim new-drives` still failed. Tracing them showed that the judge asked for more than the manual promises, or any robot could give.
+A search that always fails finds nothing, since nobody reads its failures.
+
+## What changed
+
+| seed | the judge | why that is wrong | now | the wider excuse that I did not take |
+| --- | --- | --- | --- | --- |
+| 7519 | A settled peer lacked what robot 0 had acknowledged | That was the second drive, which peers must drop. It passed only where the first drive happened to be as long | By the first log, robot 0's seqs are owed up to the backup's end, and only a robot that counts an outcast gets that | to owe nothing of robot 0 during the mix-up |
+| 7700, 7774 | A robot that ignores its log gave no poses, 0.01 s after a start | The excuse went by the status, which then says only that it is listening | It asks the engine | not to examine a listening robot |
+| 7506 | Closures left the map | They had been read against the second drive, and the first [can't give their poses](limits.md) | Those of a stranger to the first drive, to pose ids that the second has, may leave a robot that counts an outcast | all closures to that id |
+| 41020 | A robot lost 218 measurements of robot 0 | They were the second drive's. It was on standby for five measurements of the backup, past the time at which the judge began to read every answer by the first log | For 30 s after the rename, an unsettled answer that has none of the new id, and is right by the second log, is not owed later | a later end of the mix-up for all |
+| 31139 of `used-ids` | A settled robot lacked a closure to an id in reach | It meant the other vehicle, which had been renamed and had died | Both the named and the meant vehicle must be in reach | any closure in `left_out` |
+
+7544 failed just as 41020 did, and the fourth rule would have excused it. But there the standby was waiting for nothing worth having, so the robot was mended first.
+
+## Is it as strict?
+
+`tests/virtual/test_new_drives_search.py` takes the fix for the backup's end out again, and the search sees that. It also has a peer that lacks the second drive without saying why.
+My first version of that test took out only the rule on inherited evidence, and passed: the standby alone hides the loss for 30 s, and in that schedule the rename came sooner.
