@@ -20,4 +20,9 @@ Those lives have ended. What else arrives of theirs is treated as 0.5.0 would ha
 
 **Cost.** Two choices at one start. At most one record of a few bytes for each robot, once, and a note of the same.
 
+**Checked** on 67 more folders that 0.5.0 made in virtual time, in ten shifts of eight kinds. Each is of a listener in the middle of a lossy contact, with a relic or something left out. Sixty open whole, two of them by this record.
+
+**Left.** The other seven are of one shift, in which sightings are posted 20 s late, and of two states. One loses a closure, and the other 27 measurements of path while it gains more. In both the first choice is that of 0.5.0, with rough pins in it.
+So the difference seems to be the guard on those, which has been changed in both directions since. We did not trace it further. To follow 0.5.0 there would take its whole guard, which has left a tag 60 mm off.
+
 **Test.** `tests/engines/clustered/release_0_5/test_half_heard.py`, on those two folders.

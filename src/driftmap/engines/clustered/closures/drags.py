@@ -12,6 +12,7 @@ Each round at rest makes every robot solve again. So a robot also looks now and 
 
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence, Set
+from math import inf
 
 import numpy as np
 
@@ -19,7 +20,7 @@ from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.asking import MOST_ROUNDS
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector, cavities
-from driftmap.engines.clustered.closures.ends import Ends, Rows, clusters, numbers_of, turns_of
+from driftmap.engines.clustered.closures.ends import Ends, Rows, clusters, matrices_of, numbers_of, turns_of
 from driftmap.engines.clustered.closures.forces import forces_on, standing
 from driftmap.engines.clustered.closures.messages import MOST_RESHAPING_M
 from driftmap.engines.clustered.closures.poses import PathReader
@@ -61,7 +62,7 @@ class Drags:
         groups = [[pin for pin, _ in some] for some in clusters(((x, 0) for x in left), self._path.number_of)]
         has_changed, first = False, 0
         while groups:
-            free = self._path.window(groups[0][0], groups[0][-1], None).unpinned()
+            free = self._as_agreed(groups[0], pins, believed)
             done = max(bisect_right(groups[0], free.poses[-1]), 1)
             newest, groups = groups[0][done - 1], [*filter(None, [groups[0][done:], *groups[1:]])]
             # Windows overlap, so each end goes by that of its nearest pin.
@@ -71,6 +72,23 @@ class Drags:
             has_changed |= self._renew(free, (first, last), inside, locate, believed)
             first = last + 1
         return has_changed
+
+    def _as_agreed(self, some: list[int], pins: Set[int], believed: Believed) -> Window:
+        """The window around those pins from which the ends near them reckon their places.
+
+        It stops where summed path does, unless what lies beyond was summed too when their terms were made,
+        and has been issued again raw. An end's slope shows that, since it is a root of its pose's spread.
+        """
+        free = self._path.window(some[0], some[-1], None).unpinned()
+        if not (cuts := [pose for pose in self._path.ways_on(free).tolist() if pose in pins]):
+            return free
+        rows = self._ends.around(free.poses[0], free.poses[-1]).rows
+        rows = rows[standing(self._robot, rows, believed)[1] & np.isin(rows["pose"], free.poses)]
+        if not len(rows):
+            return free
+        nearest = rows[np.abs(rows["pose"] - np.array(cuts)[:, None]).argmin(axis=1)]
+        whole = self._path.whole_window(min(some[0], *nearest["pose"]), max(some[-1], *nearest["pose"]))
+        return whole if _misfit(whole, nearest) < _misfit(free, nearest) / 2 else free
 
     def _dragging(self, pins: Set[int], believed: Believed) -> Iterator[int]:
         """Those near a closure's term. A promoted closure passes on what drags its other end."""
@@ -114,6 +132,15 @@ class Drags:
         if is_felt := bool((found.drifts - before)[bears].max() > _FELT):
             self._ends.store(run, found)
         return is_felt
+
+
+def _misfit(window: Window, rows: Rows) -> float:
+    """Between the sizes of those ends' spreads, and of their poses' in that window."""
+    if not np.isin(rows["pose"], window.poses).all():
+        return inf
+    spreads = window.spreads[window.poses.searchsorted(rows["pose"])]
+    slopes = matrices_of(rows, Matrix.SLOPE)
+    return float(np.abs(np.linalg.slogdet(slopes @ slopes.mT)[1] - np.linalg.slogdet(spreads)[1]).sum())
 
 
 def _drags(rows: Rows, pulls: Bools, bears: Bools, at: Ints, places: Floats) -> Floats:
