@@ -83,7 +83,7 @@ A dead robot lost two joints and its prior. A term now belongs to whichever of t
 | 131098 | a settled robot has a tag 454 mm off, in a mine where one has moved | The same |
 | 130239 | a pose is 1.2 mrad off, 2 s into a catch-up | Promoted closures beside it are held but not yet in use. They probably still pull in the cavities |
 | 130323 | the newest pose had 0.81 of the batch's sigma, just after the evidence had shrunk | The snapshot was right. The seed has passed since other changes to the newest pose, and we did not check which mended it |
-| 130077 | a settled pose was 1.3 mrad off | A joint was issued again raw after the closures beside it were agreed. Their drag then seems to count its pull twice. The seed passes now, but nothing was done about that |
+| 130077 | a settled pose was 1.3 mrad off | A joint was issued again raw after the closures beside it were agreed. Their drag then seems to count its pull twice. [It was found again, and mended](bugs/bug-raw-joint-drags-closures.md) |
 | 130134 | a `protection_m` of 0.9 mm, where the batch has 2.4 | Not traced here |
 
 Most of these begin with a majority that vouches for an old disk, or with a lost archive. A life could also wait for the robots that its disk last had in reach, before it copies a sum. We did not build that, since it only makes the case rarer.

@@ -32,6 +32,9 @@ So a pin deep inside a long tagged piece gets no cut.
 But so far in, a pose hangs from the tags and no longer from the piece's ends. The other life's pieces, which are cut at that pin, give its conditional on the tags, and that is used as a [rough pin](rough-pins.md).
 Its guard had refused any pin inside a raw piece. It now counts the piece's ends among the pins that are near. None of the 12 draws loses a closure, and the worst is 0.3 mm off. Sharp closures there still stay out, and are listed.
 
+In space that first version still lost closures or path in three of four draws. The dimension was only the trigger: pieces are shorter there, the two lives' records replaced each other in part, and the belief was made from relics.
+The live pieces that give way to those are barred, and so were never offered as lenders of pins. Now they are, and none of eight draws loses anything. The worst is 0.8 mm and 0.24 mrad off.
+
 **Cost.** Nothing is sent or stored. It runs only for a robot with an absent or rough pin, and with overlapping records by two lives. It then takes a second choice, and at most 500 subtractions, which are cached.
 
 **Tests.** `tests/engines/clustered/test_recuts.py`, `test_so_are_cuts_deep_inside_a_long_piece_among_tags`, and cases 47 and 90018 of `tests/virtual/test_minorities.py`.

@@ -54,7 +54,7 @@ def test_a_clock_that_was_wrongly_put_forward_before_a_restart_leaves_no_trace(w
 def test_a_start_reports_the_pose_whose_report_a_power_loss_took(monkeypatch):
     table = Table({0: [], 1: renumbered([PRIOR, *drive(2, 600)])})
     with monkeypatch.context() as patch:
-        patch.setattr(Reporting, "whereabouts", lambda _: None)
+        patch.setattr(Reporting, "whereabouts", lambda *_: None)
         table.run_until(13.0)
     assert 1 in table.included(0) and not others(table, 0)
     table.reboot(1)
