@@ -214,6 +214,7 @@ def drawn_fleet(seed, dim):
 
 
 @pytest.mark.long
+@pytest.mark.timeout(3600)
 @pytest.mark.parametrize("dim", [2, 3])
 def test_ellipses_hold_the_truth_over_fifty_drawn_fleets(dim):
     found = [misses_of(played(drawn_fleet(seed, dim))) for seed in range(1000, 1050)]

@@ -1,0 +1,3 @@
+# A camera's mount is an unknown of the calibration
+
+## Real logs
