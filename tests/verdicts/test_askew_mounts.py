@@ -5,7 +5,9 @@ import pytest
 from scipy.stats import chi2
 
 from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire import pieces
 from driftmap.engines.clustered.wire.topics import subject_of
+from driftmap.gaussian.calibration import MOUNT
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_calibration import converged
 from tests.verdicts.drawn.rigs import pick
@@ -106,6 +108,21 @@ def test_robots_with_different_mounts_keep_their_priors_and_surveys(dim):
         true = mine.poses[peer.robot][peer.id]
         turn = mine.group.difference(true, peer.mean)[dim:]
         assert sigmas_off(turn, np.array(peer.covariance)[dim:, dim:], 0 * turn) < 4
+
+
+def test_raw_path_from_before_a_mount_was_found_is_issued_again():
+    """A narrow camera that looks seldom first shows what could be a gyro's bias."""
+    mine = Mine(1, 40, bend=0.06).hang_tags(6, last_m=48)
+    camera = Camera(field_rad=2, every=4, askew_rad=degrees(-1.7))
+    mine.drive(0, [go(40, 1)], Wheels(0.0028, 0.0007), camera, hz=10, prior=False)
+    require_covered(told := played(mine))
+    records = [x for x in told.table.records if subject_of(x.topic) is Subject.PIECE and x.first > 0]
+    bodies = [x.body for x in records if x.first == records[0].first]
+    first, *_, last = (
+        pieces.statements(mine.group, 0, records[0].first, records[0].last, x)[0].claim for x in bodies
+    )
+    assert not first.factor.offsets[:, MOUNT[2]].any() and last.factor.offsets[:, MOUNT[2]].any()
+    assert len(bodies) == 2
 
 
 def test_a_roll_that_no_turn_shows_is_covered_once_another_axis_is_askew():
