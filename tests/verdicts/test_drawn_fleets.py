@@ -4,10 +4,8 @@ from itertools import count
 
 import pytest
 
-from tests.open_bugs import open_bug
 from tests.verdicts.drawn.mistakes import KINDS
 from tests.verdicts.drawn.trial import Trial
-from tests.verdicts.told import MISSED
 
 FIRSTS = [pytest.param(first, id=kind) for first, kind in enumerate(KINDS)]
 
@@ -28,22 +26,16 @@ def test_a_drawn_fleet_covers_the_truth(first):
 @pytest.mark.long
 @pytest.mark.parametrize(
     "seed",
-    [100605, 100630, 310369],
-    ids=["late sightings", "a sharp camera", "noisy steps after a quiet drive"],
+    [100605, 100630, 310369, 310345, 301351],
+    ids=[
+        "late sightings",
+        "a sharp camera",
+        "noisy steps after a quiet drive",
+        "a spin among ranges",
+        "a late camera",
+    ],
 )
 def test_a_drawn_fleet_that_has_missed_the_truth(seed):
-    failures = Trial(seed).run().failures
-    assert not failures, failures[0]
-
-
-@pytest.mark.long
-@open_bug(MISSED, "not traced")
-@pytest.mark.parametrize(
-    "seed",
-    [310345, 301351],
-    ids=["a spin among ranges", "a late camera"],
-)
-def test_a_drawn_fleet_that_still_misses_the_truth(seed):
     failures = Trial(seed).run().failures
     assert not failures, failures[0]
 

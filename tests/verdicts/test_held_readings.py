@@ -4,10 +4,9 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.table import Table
-from tests.open_bugs import open_bug
 from tests.verdicts.drawn.rigs import pick
 from tests.verdicts.mines import Camera, Mine, Wheels, go, stop, there_and_back, turn_round
-from tests.verdicts.told import MISSED, Told, played
+from tests.verdicts.told import Told, played
 
 SEEDS = [0, 1, *(pytest.param(x, marks=pytest.mark.long) for x in range(2, 16))]
 
@@ -82,7 +81,6 @@ def test_a_gyro_that_drifts_while_parked_costs_a_steady_camera_nothing():
     played(mine).require_kept("sighting")
 
 
-@open_bug(MISSED, "equal readings at a halt may be true, and then the wheels spin")
 def test_a_detector_that_hangs_at_a_stop_is_covered():
     mine = Mine(0, 50).hang_tags(10)
     mine.drive(0, [go(20, 1), stop(3), go(25, 1)], Wheels(0.004, 0.001), hz=5)

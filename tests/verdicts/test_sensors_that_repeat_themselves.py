@@ -1,10 +1,8 @@
 """A receiver or a driver that has nothing new, and gives its last reading again."""
 
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise
-from tests.verdicts.told import MISSED, played
-
-WHY = "journal/bugs/bug-held-fixes-and-steps.md"
+from tests.verdicts.told import played
 
 
 @with_control
@@ -17,7 +15,7 @@ def test_a_fix_that_is_held_in_a_tunnel_does_not_hold_the_vehicle(trigger):
     played(mine).require_covered()
 
 
-@open_bug_with_control(MISSED, WHY)
+@with_control
 def test_a_step_that_is_repeated_among_tags_is_found_or_covered(trigger):
     mine = Mine(0, 140).hang_tags(10)
     mine.drive(0, [cruise(70, 2)], Wheels(0.004, 0.001), Camera(every=2, field_rad=2.4), hz=5)

@@ -60,3 +60,10 @@ def test_a_slip_that_its_owner_cannot_test_is_covered(seed):
     outcome = Trial(seed).run()
     assert not outcome.is_hidden
     assert not outcome.failures, outcome.failures[0]
+
+
+def test_a_stand_that_ranges_refute_costs_no_true_survey():
+    """Error bars alone would cover it, with three tags 12 m off."""
+    told = played(Trial(1044).mine())
+    told.require_kept("survey")
+    told.require_kept("sighting")

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.table import Table
-from tests.open_bugs import open_bug_with_control, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise, go, stop
-from tests.verdicts.told import MISSED, TOO_WIDE, played
+from tests.verdicts.told import TOO_WIDE, played
 
 UNSETTLED = "it never settles"
 
@@ -88,6 +88,6 @@ def test_and_keeps_its_rounded_fixes(trigger):
     played(mine).require_kept("pose_prior")
 
 
-@open_bug_with_control(MISSED, "journal/bugs/bug-a-spin-among-fixes.md")
+@with_control
 def test_a_spin_that_only_fixes_show_leaves_its_poses_covered(trigger):
     played(bogged_among_fixes(3, 25, 3, trigger)[0]).require_covered()
