@@ -15,6 +15,10 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a few measurements on a copy of a running disk, whose `t` runs on with no [break](writers-and-breaks.md), pass for the old ones | a term and a mark have far fewer bits than their measurements. So two first drives leave the fleet the same bytes, and these measurements are of one and not the other. A byte for each would be 13 kB/s at 400 robots, which is more than a link. The status counts them as `unconfirmed`. If the robot dies, the same goes for its holders until a milestone, which is at most 1,024 measurements on; or for good, if every neighbour that stored the milestone has died or lost its notes. They count `unconfirmed_lives` (`test_before_that_each_says_that_it_cannot`) |
 | a closure to a new drive keeps the old id, if that drive's clock was ahead, or its clock and `t` were both behind | a vehicle that is out of range began its drive just before the closure was made, or just after it with its clock wrong by a little more. Every log is the same. `evidence.redirected` lacks it (`test_one_that_was_made_before_the_new_drive_...`) |
 | a closure to a pose that two drives of one id may both have | it has only an id and a pose number, and a client that means either posts the same bytes. It goes to the drive that the vehicle was on by then, and is judged there. `evidence.redirected` says so |
+| a closure that nothing can test stays with the id that it names, though it meant a newcomer that never heard of it | swap the two vehicles' starting places. With no tags or priors, every log, record and letter is the same, and the closure means the first drive (`test_untestable_closures_to_either_of_two_vehicles_...`). The answer is right for the closures as they were posted, and in a local frame |
+| a closure that was read against a second drive leaves the map with it, if the first drive has no pin for it | two first drives end within 1 mm of each other, and the named pose is over 25 mm apart (`test_a_pose_inside_a_lost_drives_piece_...`). The disk that had the difference is gone. Before the verdict, the robot heard just what it would from a sound id, and had to use the closure. Nothing else leaves, which the search checks |
+| closures that the wrong drive has rejected stay rejected while their owner is away, and for good if it is dead | true closures to the other drive, and false ones, leave the same floods, the same letters from every other robot and the same notes (`test_true_and_false_closures_that_the_wrong_drive_rejected_...`). The map is right without them. **This is a limit of what is stored, and not of what was sent:** their judge did hear the asks. To use one later takes its owner's pin too, so every rejected closure would have to be kept with a pin, [at 4 to 6% more bytes](closures-by-evidence.md#what-is-left) and 144,000 records a shift |
+| a short new drive on a copy of a running disk passes for the old log, if its robot dies and no old neighbour is left | two first drives take the same steps in another order, and leave the same records and letters. The second life's measurements are the one's, and 13 mm from the other's (`test_a_short_new_drive_on_a_running_backup_...`). Holders count it in `unconfirmed_lives`, and kept the first drive's map in the test |
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
 | a bias of wheels or gyro that too few tags have shown | with no tags, a straight drive on a biased gyro is, byte for byte, an arc on a sound one, where error bars over 1.2 times the batch's are inflated. After 10 s of tags a bias of 0.1°/s is about one sigma of its estimate. The two kinds of log then differ by 0.17 in total variation, so a rule that widens half of the biased drives widens a third of the sound ones. The status's `calibration` bounds what is left, or says null (`test_calibration_limits.py`, as for the next three) |
