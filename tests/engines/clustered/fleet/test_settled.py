@@ -49,7 +49,7 @@ def test_a_peer_that_is_catching_up_after_a_start_is_not_done():
     log = located(400, 0)
     table = in_a_row({0: log[:300], 1: [], 2: []}, kbps=3).rest()
     table.kill(0)
-    table.give(1, untagged(9000, 1))
+    table.give(1, untagged(15000, 1))
     table.run_for(120.0)
     assert table.status(2).settled
     table.restart(0)
