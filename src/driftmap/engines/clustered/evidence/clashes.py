@@ -4,44 +4,61 @@ A living owner sees the same, and issues that path again, raw. A rigid term is j
 that only amends such claims goes with them.
 """
 
-from collections.abc import Iterable, Set
+from collections import defaultdict
+from collections.abc import Iterable
 
 from driftmap.engines.clustered.evidence.evidence import Choice
 from driftmap.engines.clustered.evidence.raw import Item
 from driftmap.engines.clustered.sums.discord import clash
-from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.gaussian.factor import Claim
 
 
 class Clashes:
+    """A test takes about a millisecond, so a joint is tested only once a choice adds it to a sum."""
+
     def __init__(self, holdings: Holdings) -> None:
         self._holdings = holdings
+        self._suspects: dict[Item, Shape] = {}
         self._known: dict[tuple[Shape, Shape], bool] = {}
+        self._known_before = self._known
 
     def among(self, items: Iterable[Item]) -> set[Item]:
-        holdings, known, self._known = self._holdings, self._known, {}
-        terms = [(item, item.shape) for item in items if item.shape and not holdings.meets(item.rows)]
-        clashing = set()
-        for item, shape in ((item, shape) for item, shape in terms if item.needs and len(shape.informed)):
-            for _, held in holdings.holding(shape.informed):
-                key = shape, held.shape()  # Each version of a sum is sharper, and may tip the test.
-                self._known[key] = known[key] if key in known else clash(*key)
-                clashing |= {item} if self._known[key] else set()
-        return clashing
+        """Once for each belief. It returns no joints: see `merged_in`."""
+        self._known_before, self._known = self._known, {}
+        leaning = ((item, item.shape) for item in items if item.shape and item.needs)
+        unsummed = ((item, shape) for item, shape in leaning if not self._holdings.meets(item.rows))
+        self._suspects = {item: shape for item, shape in unsummed if len(shape.informed)}
+        return {
+            item for item, shape in self._suspects.items() if not _is_joint(item) and self._clashes(shape)
+        }
+
+    def merged_in(self, choice: Choice) -> set[Item]:
+        """Those of the same items that the choice adds to a sum with which they clash."""
+        sides = defaultdict[Claim, list[Side]](list)
+        for source, _, claims, _ in choice.parts if self._suspects else ():
+            if isinstance(source, tuple):
+                for claim in claims:
+                    sides[claim].append(source)
+        return {
+            term
+            for term, _, claims, _ in (choice.parts if sides else ())
+            if isinstance(term, Item) and (shape := self._suspects.get(term))
+            for name, side in {side for claim in claims for side in sides.get(claim, ())}
+            if self._clash(shape, self._holdings.sums[name].shape(side)) and self._clashes(shape)
+        }
+
+    def _clashes(self, term: Shape) -> bool:
+        return any(self._clash(term, held.shape()) for _, held in self._holdings.holding(term.informed))
+
+    def _clash(self, term: Shape, table: Shape) -> bool:
+        key = term, table  # Each version of a sum is sharper, and may tip the test.
+        if key not in self._known:
+            self._known[key] = self._known_before[key] if key in self._known_before else clash(*key)
+        return self._known[key]
 
 
-def is_joint(term: Item) -> bool:
+def _is_joint(term: Item) -> bool:
     """It has the steps at the two ends of a piece at most."""
     return term.size <= 2
-
-
-def merged_in(choice: Choice, terms: Set[Item]) -> set[Item]:
-    """Those that the choice adds to a sum with which they clash."""
-    sums = [(x.source, set(x.claims)) for x in choice.parts if isinstance(x.source, tuple)] if terms else []
-    return {
-        term
-        for term, _, claims, _ in choice.parts
-        if isinstance(term, Item) and term.shape and term in terms
-        for (name, side), theirs in sums
-        if not theirs.isdisjoint(claims) and clash(term.shape, choice.holdings.sums[name].shape(side))
-    }
