@@ -132,9 +132,9 @@ def plainly_believed(holdings):
 @pytest.mark.parametrize("doubles", [0.0, 0.04])
 @pytest.mark.parametrize("seed", range(6))
 def test_sums_that_are_taken_as_they_come_are_believed_as_if_chosen_afresh(seed, doubles):
-    fleet, holdings, receipts = Fleet(seed, doubles), Holdings(0), []
+    fleet, holdings, receipts, used = Fleet(seed, doubles), Holdings(0), [], set()
     for _ in range(150):
-        news = fleet.news()
+        news, before = fleet.news(), (used, holdings.setbacks, holdings.upsets)
         if doubles and fleet.chance.random() < 0.05:  # It may come ahead of its term.
             receipts.append(fleet.chance.choice(fleet.terms[-4:]))
             holdings.add_receipts(receipts)
@@ -148,7 +148,9 @@ def test_sums_that_are_taken_as_they_come_are_believed_as_if_chosen_afresh(seed,
         believed = plainly_believed(holdings)
         assert {x: seqs_in(holdings.sums[x[0]].account(x[1]).ranges) for x in holdings.believed()} == believed
         everything = {(x, *pair) for x in range(ROBOTS) for pair in holdings.ranges(x).tolist()}
-        assert everything == {*map(tuple, rows_of(set().union(*believed.values())).tolist())}
+        used = set().union(*believed.values())
+        assert everything == {*map(tuple, rows_of(used).tolist())}
+        assert (holdings.setbacks > before[1]) == (holdings.upsets > before[2] or not before[0] <= used)
         holdings.forget_spent_formers()
 
 

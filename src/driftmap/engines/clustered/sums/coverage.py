@@ -82,7 +82,8 @@ class Coverage:
 
     def without(self, other: "Coverage") -> Ints:
         """The rows that it has and the other lacks. Two beliefs mostly differ in few, at the end."""
-        robots, ours, theirs = sorted(self._bounds), [], []
+        robots = sorted(x for x, own in self._bounds.items() if own is not other._bounds.get(x))
+        ours, theirs = [], []
         for robot in robots:
             alike = _alike(own := self._bounds[robot], bounds := other._bounds.get(robot, _NO_BOUNDS))
             ours.append(own[alike:])
