@@ -34,4 +34,4 @@ Of 110 light fleets in the plane with mistakes of every kind, from seed 301000, 
 
 ## Left open
 
-A term can't be parted. If its own looks show the move by under 6.5 sigma, what the survey and other passes would add is lost. Only keeping the sightings of surveyed tags raw would mend that, and it was not tried.
+A term can't be parted. If its own looks show the move by under 6.5 sigma, what the survey and other passes would add is lost. Only keeping the sightings of surveyed tags raw would mend that, and it was not tried. [Lower gates for such tags](nudged-tags.md) have since mended most of it.

@@ -46,4 +46,4 @@ So a mine with no small move pays nothing. One with such a glimpse pays a receip
 ## The central test's gate
 
 I set the false alarms of all four tests for a move to the central test's 10⁻⁶, from 10⁻⁹. Nothing changed: 4 and 5 cm stayed undisputed, and 6 and 7 cm between two sums were disputed either way.
-So those gates are not what hides the move, and I did not find what does. Undisputed, 5 cm moves other tags by 0.1 mm and poses by 7 mm.
+So those gates are not what hides the move, and I did not find what does. It was [the owner's test against the sums](nudged-tags.md). Undisputed, 5 cm moves other tags by 0.1 mm and poses by 7 mm.

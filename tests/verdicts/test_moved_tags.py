@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.test_small_moves import TAG, passes
-from tests.open_bugs import open_bug, open_bug_with_control, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.drawn.rigs import DrawnMine
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.knocks import Knock
@@ -17,7 +17,7 @@ from tests.verdicts.mines import (
     cruise,
     there_and_back,
 )
-from tests.verdicts.told import MISSED, played
+from tests.verdicts.told import played
 
 
 def require_both_places(mine, tag):
@@ -72,6 +72,9 @@ SELDOM_SEEN = {
     300004: "one sum has both places",
     300023: "a sum and pieces each show a little",
     300031: "long wheels would do as well",
+    310046: "a piece has one look of the old place",
+    310013: "the later looks differ from a sum",
+    310032: "one look is rejected, and another leans its way",
 }
 
 
@@ -92,12 +95,12 @@ def test_a_move_that_each_robot_has_one_look_of_is_covered(seed):
     assert not outcome.is_hidden and not outcome.failures
 
 
-@open_bug(MISSED, "the sum has averaged the two places, and is too near the survey to be doubted")
-def test_and_one_that_a_sum_hides():
-    played(mine := seldom_seen(300008)).require_covered(6, tags=mine.tags_at(np.inf))
+@pytest.mark.parametrize("robot", [0, 1])
+def test_and_one_that_a_sum_hides(robot):
+    played(mine := seldom_seen(300008), robot).require_covered(6, tags=mine.tags_at(np.inf))
 
 
-@open_bug_with_control("the move is not disputed", "two passes may differ by more than their noise explains")
+@with_control
 def test_a_move_that_a_central_test_would_see_is_disputed(trigger):
     moved = next(passes(0.05 if trigger else 0.15, 1.0))
     assert moved.landmarks.disputed.tolist() == [TAG], "the move is not disputed"

@@ -46,6 +46,9 @@ class Known(NamedTuple):
     marks: Container[int] = ()  # See `marks_in`.
     rules_out: RulesOut | None = None
 
+    def is_surveyed(self, landmark: int) -> bool:
+        return _pair(landmark, landmark) in self.marks
+
 
 def marks_in(claims: Iterable[Claim]) -> Iterator[int]:
     """The pairs of landmarks that they put side by side, each as one number. A survey pairs its own."""

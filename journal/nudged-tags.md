@@ -1,0 +1,44 @@
+# The owner tests each tag before its piece is summed
+
+**The problem.** A term can't be parted, so the judge never sees a move that the owner's screening has let through. Two kinds got through, though a central test shows them by seven sigma.
+
+## A tag that was nudged between two passes
+
+The owner compared its piece with the sums by one χ², at odds of 10⁻⁹. A move of 5 cm gave 55 on its own tag, and that was lost among the freedoms of a dozen tags.
+[Lowering every gate for a move](small-moves.md#the-central-tests-gate) had changed nothing, since none of them was this test.
+
+Now each tag is freed from the sums in turn, by a score test. If one fails at 10⁻⁶, the piece stays raw and the judge decides. The gate is wider where the median tag scores high.
+No tag can score more than the whole piece, so most pieces are not tested at all.
+
+These are 36 fresh pairs of passes, a quarter of them in space, with moves of 3.5 to 7.5 cm.
+
+| the central test's χ² | fleets | disputed before | now |
+| --- | --- | --- | --- |
+| under 49 | 8 | 0 | 2 |
+| 49 to 66 | 6 | 0 | 3 |
+| over 66 | 22 | 20 | 22 |
+
+None disputed another tag, and no place or pose was over 3 sigma off, before or after. The three that are left between 49 and 66 were not traced; a track that is cut in two pieces shows only part of its χ² to each test.
+
+## A surveyed tag that moves between a few looks
+
+A survey holds its tag to 5 mm, so a move that goes unseen leaves it 20 to 56 sigma off. We logged the owners' scores in twelve such fleets. Most had a look or two of one place and the rest of the other, in one piece.
+Those scored 23 to 68, but no test tried a cut with under three looks on a side.
+
+| change | what it does | of 36 moves with a χ² over 49, a place or pose is over 6 sigma off in |
+| --- | --- | --- |
+| raw looks are tested against the sums, as sums were against raw looks | the first trial. It mends the tag of seed 300008 | 16 |
+| a track of up to 16 looks is cut at every look, and a surveyed tag's gates are 10⁻⁴ | if a cut fails, all its looks go to the judge one by one | 7 |
+| a robot's last lone look is covered, in or out, if other looks lean its way; and so is the bend | the second row had left one look rejected and one averaged, 45 to 56 sigma off | 3 |
+
+The bend is how far the map would move if all of that tag's looks were of the other place. It is covered like any rival, and took a peer's pose in seed 300008 from 6.1 sigma to 2.9. No mean changes, and no conflict is listed.
+
+**Not built:** keeping every look at a surveyed tag raw. That would grow with the hours.
+
+## What it costs
+
+In three runs of eight robots (`underfold` twice, and `levels`), none of these tests fired in 1,201 pieces and 746 selections. The owner's two took 0.3% of the CPU.
+By their gates, sound sensors leave about one raw piece for each 10,000 tracks of a surveyed tag, and one for each million other tracks.
+A tag that has really moved keeps the path beside it raw, as larger moves did already.
+
+**Tests.** `test_a_move_that_a_central_test_would_see_is_disputed`, `test_a_surveyed_tag_covers_a_move_that_few_looks_show` and `test_and_one_that_a_sum_hides`.
