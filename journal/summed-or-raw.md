@@ -63,6 +63,8 @@ Path stays raw in these cases:
 - It is in doubt, or its tags are seen loosely, or far more sharply one way than another.
 - Its term would turn the tunnel if its tags moved by a sigma.
 - It is the step after a piece with a pin near its end, or a step that jumps just before a stop.
+- Its wheels and camera disagree about its length, and [earlier passes don't yet hold its ground](strained-ground.md).
+- One of its tags [may have been nudged](nudged-tags.md).
 - It is in a local frame, or the sigmas nearby, or in most of the map, are over 2.5 m.
 
 It is flooded as a factor between its end poses, with third-order terms, or as its measurements if those are much smaller. When it is summed later, peers keep its records until they hold the sum.

@@ -16,6 +16,7 @@ from tests.verdicts.mines import (
     go,
     stop,
     there_and_back,
+    turn_round,
 )
 from tests.verdicts.told import (
     MISSED,
@@ -59,10 +60,18 @@ def test_cautious_odometry_gives_a_sound_camera_no_lag(trigger):
     require_bound(played(mine).status, "camera_lag_poses", 0)
 
 
-@pytest.mark.long
-@open_bug_with_control("it is settled off the batch", "surveys strain terms that are linearised once")
-def test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution(trigger):
-    mine, camera = Mine(1, 60, dim=3).hang_tags(), Camera(scale=1.06 if trigger else 1)
+@pytest.mark.parametrize(
+    ("seed", "dim", "scale"),
+    [
+        pytest.param(2, 2, 1.06, id="in the plane"),
+        pytest.param(3, 2, 1.03, id="the strain passes for moves"),
+        pytest.param(1, 3, 1.06, id="in space", marks=pytest.mark.long),
+        pytest.param(2, 3, 1.06, id="raw path buckles too", marks=pytest.mark.long),
+        pytest.param(1, 3, 1.0, id="control", marks=pytest.mark.long),
+    ],
+)
+def test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution(seed, dim, scale):
+    mine, camera = Mine(seed, 60, dim=dim).hang_tags(), Camera(scale=scale)
     for robot in 0, 1:
         mine.drive(robot, [go(60, 1.2)], camera, start_m=60 * robot, left_m=0.4 * robot, prior=robot == 0)
     for tag in 1, 4, 7, 10:
@@ -70,6 +79,20 @@ def test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution(trigger):
     finding = played(mine).finding()
     assert finding.compared
     assert finding.near, f"it is settled off the batch by {finding.worst_m:.3f} m"
+
+
+@pytest.mark.long
+def test_its_path_is_summed_once_earlier_passes_hold_the_ground():
+    mine = Mine(2, 24).hang_tags()
+    mine.drive(0, [go(24, 1.2), turn_round()] * 9, Camera(scale=1.06))
+    for tag in 1, 4:
+        mine.survey(tag)
+    table, raw = Table(mine.logs()), []
+    for thirds in 1, 2, 3:
+        table.run_until(mine.times[0][-1] * thirds / 3)
+        raw.append(table.status(0).engine["raw_records"])
+    assert raw[2] - raw[1] < raw[0] / 3, raw
+    assert table.rest().findings()[0].near
 
 
 def with_a_noisy_robot(is_out_of_reach):

@@ -61,7 +61,11 @@ def select_despite_moves(problem: Problem) -> Selection:
         return best
     # A dispute has paid for its tag already.
     paid = TAG * len(best.disputed.intersection(problem.keys.ids_of(nodes).tolist()))
-    if not (saved := best.cost - paid - found.cost_beside(best)) > 0:
+    saved, group = best.cost - paid - found.cost_beside(best), problem.group
+    # Moves are sought in the claims as stated. Where surveys strain a wrong scale, any tag gives way.
+    if found.miscalibration.stretch_of(None) and saved < len(moves) * gate(group.dim) / gate(group.dof):
+        return best
+    if not saved > 0:
         return _covering(best, found, nodes)
     found = replace(found, cost=found.cost + min(TAG * len(moves), paid + saved))
     return _as_copies(found, problem, moves)

@@ -70,6 +70,12 @@ class Atlas:
         self.is_wanted |= not can
         return can
 
+    def places_of(self, landmarks: Ints) -> Floats | None:
+        """None unless it has them all."""
+        return (
+            self._places[self._ids.searchsorted(landmarks)] if np.isin(landmarks, self._ids).all() else None
+        )
+
     def goes_beyond(self, window: Window) -> bool:
         """Whether the map has a further tag ahead of its last pose, within twice the reach of its own."""
         dim, is_known = window.group.dim, np.isin(window.landmarks, self._ids)

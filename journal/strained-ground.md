@@ -1,0 +1,53 @@
+# A wrong tag size: path stays raw until earlier passes hold its ground
+
+**The problem.** Two robots whose tags were 6% too small settled 27 mm and 4 mrad from the batch solution. A piece's shape follows its camera, surveys force the map back, and the tunnel buckles.
+A term is linearised once, so it errs by the square of that strain. These are the worst of three seeds: two robots, 60 m, four surveys.
+
+| the camera sees too far by | 2% | 3% | 4% | 6% | −6% | 10% |
+| --- | --- | --- | --- | --- | --- | --- |
+| in space, mm | 2.4 | 6.0 | 11 | 27 | 188 | |
+| in the plane, mm | | 131 | | 331 | 223 | 694 |
+
+Wheels that are 6% off leave 0.1 mm, since the shape hardly follows them. But a robot's own log shows only that wheels and camera disagree.
+
+## Three causes
+
+1. **The strain passed for moved tags.** That is every figure over 100 mm. Moves are sought in the claims as stated, where any strained tag gives way, and the parted selection was then believed if it saved anything at all.
+   If the parted selection still needs a stretch, it must now save a whole gate for each move. By itself that took 131, 331 and 223 mm to 1.9, 8.3 and 6.6.
+2. **The first pieces are summed before any survey strains them.** If wheels and camera surely disagree by more than a sum can bear, a piece now stays raw. It is summed if sums hold all its tags, or if both of these hold:
+   raw path has as many times its information on each tag as the error is too large, and the last solve has those tags at its own lengths. By itself that took 27, 21 and 9 mm to 1.1, 10.1 and 0.2.
+3. **Raw pieces buckle too.** They have a third order, but not a fourth. Such a piece must now pass its trial by as many times more, so it is shorter. That took 10.1 mm to 2.5.
+
+## What else was tried
+
+| option | result |
+| --- | --- |
+| no ground is firm while the belief has a stretch of over 2.5% | 27 mm became 3.6, but one seed of four stayed at 15, since its first piece was summed. It also never sums again |
+| raw whenever wheels and camera differ by 3% | Long wheels are then never summed either |
+| hold back only if the robot knows of a survey or a second prior | Not built. Surveys often come after the drive |
+| count the raw pieces on a tag, in place of their information | Not built. Closures and cause 3 cut a pass into any number of pieces |
+| linearise the term at the strained shape | On paper: its residuals are then large, and the next pass halves the strain, so the error is of the same order |
+| the limit of 3.6% in the plane at which two sums are left apart | A drive with wheels 4% long must be summed from its first piece. At 6% the plane has up to 11 mm, so 4.5% leaves about 6 |
+| a raw piece's trial stricter by the square | 1.1 mm for 2.5, at 1,516 B a metre for 970 |
+
+## What it costs
+
+Nothing, unless wheels and camera surely disagree by over 4.5% in the plane, or 2% in space. Then the first passes over each stretch of ground are raw, whichever robots make them.
+Each pass lessens the strain, so the cost follows the map and not the hours. One robot that shuttles along 60 m:
+
+| | raw records after each pass | in all, B for each metre of tunnel | from the batch |
+| --- | --- | --- | --- |
+| plane, camera 6% | 19, 43, 61, 68, 76, 76, 85, 85, 85, 85 | 560 | 1.7 mm |
+| plane, wheels 6% | 25, 46, 67, 73, 81, 81 | 539 | 0.1 mm |
+| space, camera 3% | 31, 61, 98, 108, 119, 119 | 1,849 | 0.8 mm |
+| plane, camera 6%, with the surveys posted last | 18, 42, 60, 67 | 495 | 1.7 mm |
+
+On new ground at 1.2 m/s, such a robot floods about 0.6 MB an hour in the plane, and 2 to 4 MB in space.
+
+## Left open
+
+- In space, with tags 10% too small, the worst seed is 13 mm and 1.8 mrad off, where it was 64 mm with plain raw path. Its surveys are nearly in line, and the tunnel buckles out of its plane.
+- With steps of 20 cm and an error of 6%, no pass is ever summed. An older test refuses those pieces, as it did before.
+- A scale that wheels and camera share shows in no log, so that path is summed as before.
+
+**Tests.** `test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution` and `test_its_path_is_summed_once_earlier_passes_hold_the_ground`.
