@@ -23,7 +23,7 @@ Most of the rest are closures. At hour 4 of an earlier release the evidence had 
 | cause | change | gain by itself |
 | --- | --- | --- |
 | One receipt, void side or outcast sent every later choice down a path that took 1.2 million rows one by one in Python | One path. It merges all sides at once, and takes them in turn only for robots whose sizes don't add up | A choice took 8.3 s under the profiler, and takes 0.43 |
-| With one receipt anywhere, every join of two sums chose afresh. So did every increment to a sum that a receipt still waited for | Only if the sum that goes has lifted terms, is skipped or has a rival, or if an increment brings a waiting receipt's rows | None in 300 increments with over ten joins, where each had caused one |
+| With one receipt anywhere, every join of two sums chose afresh. So did every increment to a sum that a receipt still waited for | Only if the sum that goes has lifted terms, is skipped or has a rival, or if an increment brings a waiting receipt's rows | In 300 increments with 27 joins, 70 needless choices for none |
 | Each step checked all 12,767 needs that boundaries meet, and let go of each wanting boundary row by row | `sums/needs.py` looks for a need only until it has come, and lets go of just the rows that a former lacks | At a start that took 1.9 s under the profiler, and is now part of the 0.43 |
 | Every conditional was held against every flooded term | An index by owner | In a trial, a solve went from 4.4 to 2.9 s |
 | What a belief leaves out, and each peer's newest seq, were worked out from lists of all rows | Kernels, and only each robot's last 256 seqs | In a trial of the same, 1.7 s of a solve became 0.1 |
@@ -31,10 +31,37 @@ Most of the rest are closures. At hour 4 of an earlier release the evidence had 
 | The standby's note listed the evidence row by row, and a start kept those lists | [Packed rows](#the-standbys-copy) | 81 MB |
 | Ranges and needs took 24 bytes a row | An account of over 256 rows is held packed, and unpacked for whoever asks | 257 MB for 220 |
 
+Two more followed. A flooded joint was tested against every sum with its tags, though the verdict counts only if a choice adds it to one: 5,073 tests, and 10.6 s of the first solve under the profiler. It is now tested then.
+And any boundary that came to wait made a robot check the forces of all its cached closures, which was 7% of a solve, though the former had kept all that was believed. Now only a real loss does.
+
 The smaller ones: a set difference gallops on from its last place, two coverages are compared from where they first differ, and each owner's flooded terms are looked at again only when they or its sums have changed.
 A start makes only the newest former that serves, where it made 1,233. A receipt no longer makes a start decode every sum's table.
 
 `tests/engines/clustered/test_long_accounts.py` holds all this against plain sets, which choose afresh after every increment.
+
+## Where it stands
+
+The folder from hour 5.9 was run after its conversion. "Before" is with the hearsay gone, and at hour 5.9 is one run. The others are the range of three runs, taken in turns or side by side. On idle cores the start at minute 15 took 0.53 s.
+
+| | minute 15, before | minute 15 | hour 5.9, before | hour 5.9 | the same without its 3,905 flooded terms | aim |
+| --- | --- | --- | --- | --- | --- | --- |
+| a start, s | 0.7 to 0.9 | 0.6 to 1.0 | 13.3 | 5.4 to 6.0 | 5.0 to 5.4 | 3 |
+| the first step, with a solve, s | 0.5 to 0.6 | 0.5 to 0.6 | 28.8 | 9.2 to 11.3 | 6.8 to 8.4 | |
+| a step, ms | 5 to 6 | 6 to 7 | 2,450 | 38 to 51 | 35 to 45 | |
+| the slowest of 50, ms | 108 | 97 | 11,242 | 1,306 | 179 | |
+| a solve, s | 0.43 to 0.49 | 0.45 to 0.54 | 8.0 | 1.3 to 1.8 | 0.9 to 1.1 | 0.7 |
+| memory after five solves, MB (one run each) | 48 | 48 | 331 | 216 | 162 | 160 |
+
+With the hearsay, a start took 75 s and left 460 MB. All three saved folders give the same map as before, with as many measurements and rejections.
+The times at minute 15 also have the same day's new covers in them, and the memory was measured before those.
+
+**None of the three aims is met.** What is left:
+
+- **A start.** A quarter decodes the accounts, a sixth reads 1,825 waiting closures from the log one by one, a sixth decodes raw records, and a tenth chooses the sums.
+  Another tenth recovers formers for the increments that the benchmark holds back.
+- **A solve.** Accounts are now about a tenth of it. The rest follows the 7,200 raw records and flooded terms. The folder from hour 4 has few rows, but 5,757 raw records where this has 3,307, and takes 2.2 s.
+- **Memory.** The flooded terms take 55 MB, and the evidence's gaps 10 MB in each of two or three copies.
+- **A step** still has passes over what this robot had waiting: its terms on their way, and its closures. Half of the first step takes those closures up again.
 
 ## The standby's copy
 

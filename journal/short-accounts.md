@@ -59,6 +59,8 @@ On the folder from hour 4 of 400 robots, which has no misread tags, accounts and
 
 ## A design for the rest (not built)
 
+A [later entry](long-accounts.md#can-rows-be-made-not-to-accumulate) has the bytes of this design and others, from six hours of 400 robots.
+
 At hour 4 the accounts cost about 0.1 s of a start and, by their rows, 5 MB. Misread tags matter more than robots do: at 0.3%, a robot rejects an estimated 430 sightings an hour,
 so 40 robots have as many rows after 8 hours as 400 had after 4.
 

@@ -9,13 +9,18 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from driftmap.engines.clustered.belief import standby
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.evidence.partly_summed import PartlySummed
+from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.sums.coverage import Coverage, rows_meet, within_rows, without_rows
 from driftmap.engines.clustered.sums.held import BOUNDARY, FORMER, INNER
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire.packed_rows import unpack
 from driftmap.engines.clustered.wire.sums import Account, Head, Share, Version, decode, merged_rows
 from driftmap.engines.clustered.wire.terms import Addressed
-from driftmap.model.messages import SumNews
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.geometry import GROUPS
+from driftmap.model.messages import Change, Record, SumNews
 from driftmap.upgrade import upgrade_notes
 from tests.engines.clustered.test_packed_accounts import seqs_in
 
@@ -152,6 +157,22 @@ def test_sums_that_are_taken_as_they_come_are_believed_as_if_chosen_afresh(seed,
         assert everything == {*map(tuple, rows_of(used).tolist())}
         assert (holdings.setbacks > before[1]) == (holdings.upsets > before[2] or not before[0] <= used)
         holdings.forget_spent_formers()
+
+
+def test_only_a_term_that_the_believed_sums_have_in_part_is_displaced():
+    """One in a boundary that waits for a need is in use, and must not cost a standby's note."""
+    fleet, holdings, raw, partly_summed = Fleet(0, 0.0), Holdings(0), RawRecords(GROUPS[2]), PartlySummed()
+    for first in 0, 10:
+        term = Addressed(1, Head(2, None), share_of({(1, first), (1, first + 1)})).to_bytes()
+        raw.apply(Change([], [Record(1, topic_of(Subject.TERM, 2), first, first, 0, term)]))
+
+    def displaced_after(*gains):
+        holdings.add([fleet.grown(*gains)])
+        return sorted(item.rows[0][1] for item in partly_summed.terms(holdings, raw))
+
+    assert displaced_after(1, set(), {(1, 0), (1, 1), (1, 10)}, {(2, 0)}) == []
+    assert displaced_after(2, {(2, 0)}, set(), set()) == [10]
+    assert displaced_after(2, {(1, 11)}, set(), set()) == []
 
 
 def test_one_receipt_does_not_make_each_join_of_two_sums_choose_afresh():
