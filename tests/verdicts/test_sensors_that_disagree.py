@@ -1,6 +1,8 @@
 """One cover for a sensor that disagrees with the others: on every route and robot, and as far as it bends."""
 
+import gc
 import json
+import weakref
 
 import numpy as np
 import pytest
@@ -139,6 +141,21 @@ def test_a_window_is_searched_once_whatever_peers_add_to_the_map(searches):
     after = table.rest().snapshot(0).landmarks
     assert count and np.abs(after.means - before.means).max() > 0.01
     assert [graph for graph, *_ in searches[count:] if len(graph.ids) == len(mine.poses[0])] == []
+
+
+def test_an_old_belief_goes_without_a_collection(bent):
+    solving = bent[1].engine(0)._mapper.solving
+    outlook = solving.answering()
+    outlook.answers.poses(0, 999, 1)
+    old = weakref.ref(outlook.answers), weakref.ref(outlook._belief)
+    gc.disable()
+    try:
+        del outlook
+        solving.expire()
+        solving.answering()
+        assert [each() for each in old] == [None, None]
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize("dim", [2, 3])

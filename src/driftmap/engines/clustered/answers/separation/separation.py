@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import reduce
 from typing import NamedTuple
+from weakref import WeakMethod
 
 import numpy as np
 
@@ -47,7 +48,8 @@ class Separation:
         self, path: Path, windows: Windows, belief: Belief, frame_of: FrameOf, joint: PlainJoint
     ) -> None:
         self._path, self._store, self._windows, self._belief = path, path.store, windows, belief
-        self._frame_of, self._joint = frame_of, joint
+        # That method is its holder's, and a cycle would keep each old belief until a full collection.
+        self._frame_of, self._joint = frame_of, WeakMethod(joint)
         self._covers: dict[int, list[_Cover]] = {}
 
     def reaches(self, ids: Ints) -> bool:
@@ -107,12 +109,13 @@ class Separation:
         return self._covers[window.span]
 
     def _believed(self, finding: Finding) -> Iterator[Believed]:
-        ends = finding.ids[[0, -1]]
+        ends, joint_of = finding.ids[[0, -1]], self._joint()
+        assert joint_of
         frames = [*map(self._frame_of, ends.tolist())]
         for frame in sorted(set(filter(None, frames))):
             has_end = np.array([x == frame for x in frames])
             has_tag = self._belief.holds_in(finding.tags, frame)
-            points, poses, joint = self._joint(finding.tags[has_tag].tolist(), ends[has_end].tolist())
+            points, poses, joint = joint_of(finding.tags[has_tag].tolist(), ends[has_end].tolist())
             joint = np.roll(joint, -points.size, axis=(0, 1))
             yield Believed(frame, has_end, has_tag, poses, points, joint, self._belief.noise_scale)
 
