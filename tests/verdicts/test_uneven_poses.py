@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.test_calibration import converged
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug, open_bug_with_control
 from tests.verdicts.mines import Camera, Mine, go, stop
-from tests.verdicts.told import DISPUTED, MISSED, played
+from tests.verdicts.told import DISPUTED, MISSED, played, require_bound, worst_sigmas
 
 HZ = 50
 
@@ -26,9 +26,9 @@ def by_distance(mine, poses):
     return np.unique(np.append(0, way_m) // 0.2, return_index=True)[1]
 
 
-def stop_and_go(seed, kept, lag_s):
+def stop_and_go(seed, kept, lag_s, field_rad=2 * np.pi):
     mine = Mine(seed, 60).hang_tags(5)
-    camera = Camera(every=11 if kept is with_images else 1, lag_poses=round(lag_s * HZ))
+    camera = Camera(every=11 if kept is with_images else 1, lag_poses=round(lag_s * HZ), field_rad=field_rad)
     mine.drive(0, [go(15, 2), stop(2)] * 3, camera, hz=HZ)
     poses = kept(mine, np.arange(len(mine.poses[0]))).tolist()
     looks = set(poses[:: 1 if kept is with_images else 2])
@@ -52,6 +52,30 @@ def test_a_late_camera_is_covered_however_poses_are_spaced(seed, kept):
     sigmas = told.nearby_sigmas(poses[::15])
     assert np.mean(sigmas < 2.45) > 0.85 and sigmas.max() < 5, f"{MISSED} by up to {sigmas.max():.1f} sigma"
     assert (verdict := converged(told.table)).held, verdict.detail
+
+
+def test_and_so_is_the_one_pose_of_a_stop():
+    """Its neighbours place it, and the lag holds those back by their own speed."""
+    mine, poses = stop_and_go(7, by_distance, lag_s=0.1, field_rad=1.2)
+    sigmas = played(mine).nearby_sigmas(np.array(poses[1:])[np.diff(poses) > HZ].tolist())
+    assert sigmas.max() < 4, f"{MISSED} by up to {sigmas.max():.1f} sigma"
+
+
+def test_a_lag_that_a_narrow_view_hides_is_within_its_stated_bound():
+    """A batch that is told to look for a lag finds this one by 3.8 sigma. Tags beside a pose are then off."""
+    mine, poses = stop_and_go(13, by_distance, lag_s=0.1, field_rad=0.8)
+    told, step_s = played(mine), poses[200] / 200 / HZ
+    assert told.status.calibration["camera_lag_poses"].within is not None
+    require_bound(told.status, "camera_lag_poses", 0.1 / step_s)
+    assert worst_sigmas(told.table.engine(0).poses(0, poses[-1], 1), np.array(mine.poses[0])[:, :2]) < 5
+
+
+@pytest.mark.long
+@open_bug(MISSED, "journal/bugs/bug-late-camera-with-uneven-poses.md")
+def test_a_lag_that_a_narrow_view_nearly_shows_is_covered():
+    """That batch finds this one by 5.2 sigma, and the robot by 4.2."""
+    mine, poses = stop_and_go(9, by_distance, lag_s=0.1, field_rad=0.8)
+    assert played(mine).nearby_sigmas(poses[::15]).max() < 5, MISSED
 
 
 @pytest.mark.parametrize("kept", [with_images, with_drops, by_distance])
