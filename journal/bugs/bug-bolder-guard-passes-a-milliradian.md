@@ -22,6 +22,7 @@ That replaces the older warning on raw path, which stalled everybody but only wh
 
 **What it costs.** Nothing is sent or kept, and the bound is worked out only while such a pin is in use. But the stall is mostly needless in fact: at the middle of the band, the chance of passing 1 mrad is about 4%.
 The frozen schedules 120119, 120150 and 9 had bounds of 0.42, 0.27 and 0.37 mrad, or 3.3, 5.3 and 4.3 mm. All their answers are right. In the first one robot now says `stalled`. In the other two the bound is on far tags, so every robot does.
+In 60 fresh schedules of `second-lives` and 29 of any kind, no robot ended in such a stall.
 
 **The search's judge** had demanded "settled" there, which the two worlds show that nobody can say. It now accepts a stall by a robot that uses a closure at a pose that lost measurements would move, if that pose's robot is unfed or out of the group. I first allowed only the closure's other robot, which overlooked that it moves tags.
 It works that out from the logs, and holds the robot to every other check.

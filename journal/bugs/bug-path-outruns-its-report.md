@@ -32,6 +32,9 @@ At a stop the newest pose is promised, so that report has both. A holder gives t
 
 That is 0.1 B a robot-second on the way, and 8 kB on a link when 400 robots stop. Both poses come from one window, which is half as long again as before. A state replaces the last, so nothing more is kept.
 
+**The reverse case** showed in one of 60 fresh schedules of `second-lives` (27003017). A slow robot's piece is shorter than a pose's hold, so its steady pose lies in the piece before. A holder that had that piece, and the word, but not the last piece,
+gave the pose 0.86 of the batch's sigma. Giving an earlier word there would make a dead vehicle's last place 15 s older. So such a word also has the pose's spread by the path up to it alone, which takes a second window, but only after a short piece.
+
 **What is left.** A report by release 0.6 or earlier has no steady pose, and is given as it is until its robot reports again.
 
 **An earlier way** to the same symptom was mended before. In schedule 6379 a power loss took a report and left its path, and the next life said nothing until its own first piece. A new life now reports at once

@@ -22,11 +22,12 @@ from driftmap.outliers.map_graph import MapGraph
 from driftmap.robot.errors import Refusal
 from driftmap.robot.queries import FixQuery, PosesQuery, RobotsQuery
 from driftmap.virtual import VirtualFleet
+from driftmap.virtual.aims import AIMS
 from driftmap.virtual.questions import ask, newest_queries, wide_newest_poses
 from driftmap.virtual.trial import Trial, case_for
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, demo, logs_in, renumbered
-from tests.virtual.test_search import cases_in
+from tests.virtual.test_search import cases_in, require_no_violation
 
 PRIOR = PosePrior(seq=0, t=0.0, pose=0, value=[5e6, 7e5, 0.5], sigma=[0.02, 0.02, 0.002])
 
@@ -99,6 +100,10 @@ def test_a_report_is_at_the_batch_for_a_holder_of_later_path_that_has_heard_no_o
     gap = GROUPS[dim].difference(np.array(own["mean"]), np.array(given["mean"]))
     assert 150 < given["id"] <= 340 and np.abs(gap[:dim]).max() < 0.004 and np.abs(gap[dim:]).max() < 5e-4
     assert eigvalsh(given["covariance"], own["covariance"]).min() >= 0.9
+
+
+def test_one_that_overtakes_a_short_last_piece_is_no_tighter_than_the_path_before_that():
+    require_no_violation(AIMS["second-lives"](27003017))
 
 
 def test_the_audit_finds_a_pose_that_is_stale_moved_or_too_tight():
