@@ -95,6 +95,15 @@ def test_the_first_drives_ends_outlast_the_fall_of_the_seconds():
     require_no_violation(new_drives(7701))
 
 
+def test_a_rename_does_not_take_a_new_drive_for_the_start_of_sums_whose_log_it_has_yet_to_hear_of():
+    require_no_violation(new_drives(42094))
+
+
+@pytest.mark.long
+def test_a_backups_closures_stay_if_their_pins_are_far_from_where_the_rename_has_cut_it():
+    require_no_violation(new_drives(42027))
+
+
 def test_a_new_drive_that_won_by_a_wrong_clock_while_it_was_off_yields_once_it_measures():
     swap = Swap(strangers=True, poses=400)
     table = swap.table

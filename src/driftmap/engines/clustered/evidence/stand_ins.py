@@ -123,12 +123,12 @@ def stand_ins(
         reach = [start[1], end[1], *(pose for item in path for pose in item.window or ())]
         is_first = given or start in skipped.firsts or min(reach) < start[1] or ranges[0, 0] in seqs
         window = start[1] if given else min(reach), max(reach)
-        loose = (start,) * (not is_first) + (end,) * (not is_last) if not is_rough else ()
+        is_last &= not (is_rough and any(goes_on(x, summed) for x in path))
+        loose = (start,) * (not is_first) + (end,) * (not is_last)
         named = [tag for item in path if (factor := item.claims[0].factor) for tag in factor.landmarks]
         tags = np.intersect1d(np.array(named, dtype=np.int64), landmarks).tolist()
-        is_cut_short = is_rough and not (is_first and is_last and not any(goes_on(x, summed) for x in path))
-        if pin not in loose and (
-            made := _conditional((*path,), pin, given, (*tags,), loose, window, is_cut_short)
+        if (is_rough or pin not in loose) and (
+            made := _conditional((*path,), pin, given, (*tags,), loose, window, is_rough)
         ):
             pins.add(pin)
             yield made
@@ -151,9 +151,10 @@ def _conditional(
     tags: tuple[int, ...],
     loose: tuple[PoseKey, ...],
     window: tuple[int, int],
-    is_cut_short: bool,
+    is_rough: bool,
 ) -> Item | None:
-    """None if a `loose` pose, beyond which summed path may go on, still has a hold on the pin."""
+    """Summed path may go on beyond a `loose` pose. If that still has a hold on the pin, it must be rough."""
+    is_an_end, loose = pin in loose, () if pin in loose else loose
     factor = path[0].claims[0].factor
     assert factor
     group = GROUPS[factor.landmark_values.shape[1]]
@@ -172,7 +173,8 @@ def _conditional(
     places, points, covariance, for_pin = _seen_from(group, belief, pin, poses, tags)
     cut = len(loose) * group.dof
     try:
-        if loose and _sway(covariance, for_pin, cut) > _UNSWAYED:
+        sway = _sway(covariance, for_pin, cut) if loose else float(is_an_end)
+        if sway > _UNSWAYED and not is_rough:
             return None
         pull = np.linalg.solve(covariance[cut:, cut:], for_pin[cut:]).T
         root = np.linalg.solve(np.linalg.cholesky(pull @ for_pin[cut:]), pull)
@@ -181,9 +183,8 @@ def _conditional(
     made = Factor(pin, (*poses[len(loose) :],), places[len(loose) :], tags, points, root, np.zeros(group.dof))
     claim = Claim((pin[0], int(Subject.CONDITIONAL), pin[1], pin[1]), Kind.CONDITIONAL, made)
     needs = np.array([row[:2] for item in path for row in item.rows[:1] or item.needs], dtype=np.int64)
-    return item_of(
-        pin[0], Statement(claim, Cover(), needs, window=window, fading=0 if is_cut_short else FADED)
-    )
+    fading = FADED if sway <= _UNSWAYED else sum(sway <= 0.5**n for n in range(1, FADED))
+    return item_of(pin[0], Statement(claim, Cover(), needs, window=window, fading=fading))
 
 
 def _rigid(group: Group, claim: Claim, given: PoseKey | None) -> Claim:
