@@ -24,8 +24,9 @@ def test_but_not_unless_it_says_so(monkeypatch):
     assert 'says "settled", but it lacks robot 0\'s' in violation_of(7519).detail
 
 
-def test_a_robot_that_ignores_its_log_is_excused_while_it_is_still_listening():
-    assert violation_of(7700) is None
+@pytest.mark.parametrize("seed", [42111, pytest.param(7700, marks=pytest.mark.long)])
+def test_the_robot_with_the_new_drive_is_asked_as_soon_as_it_has_listened(seed):
+    assert violation_of(seed) is None
 
 
 @pytest.mark.long

@@ -25,5 +25,13 @@ def test_a_closure_is_not_owed_if_the_vehicle_that_it_means_has_died_under_its_n
     assert trial_of(used_ids(31139), "clustered").run().violation is None
 
 
+def test_a_closure_may_go_to_the_other_vehicle_only_if_it_fits_that_one_too():
+    assert trial_of(used_ids(33112), "clustered").run().violation is None
+    source = used_ids(31052).world.source()
+    pairs = [pair for pair in zip(source.measurements(3), source.meant(3), strict=True) if pair[0] != pair[1]]
+    assert len(pairs) > 10
+    assert all(source.fits(3, meant) and not source.fits(3, posted) for posted, meant in pairs)
+
+
 def test_a_newcomer_that_is_still_catching_up_does_not_mix_its_log_with_the_first():
     assert trial_of(used_ids(2001), "clustered").run().violation is None

@@ -93,7 +93,7 @@ def is_behind(fleet: VirtualFleet, snapshot: Snapshot) -> bool:
 def ignores_its_log(fleet: VirtualFleet, robot: int) -> bool:
     """Whether it was given a new drive under used seqs, and says so. No evidence can name both drives.
 
-    Its engine is asked, since just after a start its status says only that it is listening.
+    Its engine is asked, since its status may be a step behind, or give another reason first.
     """
     is_swapped = robot == 0 and isinstance(fleet.source, Swapped)
     return is_swapped and "ignores its log" in fleet.engine(0).progress().reason
