@@ -52,6 +52,7 @@ def test_an_id_that_is_read_at_another_tags_spot_is_no_slip(seed):
         pytest.param(100705, id="a spin across a keyframe, among ranges"),
         pytest.param(100864, id="a stand across keyframes", marks=pytest.mark.long),
         pytest.param(3265, id="a spin at one pose a second", marks=pytest.mark.long),
+        pytest.param(9200043, id="a leap that only the whole map shows", marks=pytest.mark.long),
         pytest.param(1025, id="a spin that no one sighting refutes", marks=pytest.mark.long),
         pytest.param(2084, id="a stand that is within its noise", marks=pytest.mark.long),
     ],

@@ -1,8 +1,8 @@
 """Finds the odometry that may be false among lone sightings.
 
 Its owner tests odometry against the tags that its own track can place. With a slow or rough camera, or ranges
-alone, that is few of them, and the sightings come here one by one. If its wheels have stuck, they then
-all fail by the steps, and so do their tags' surveys. The owner's error bars cover a slip that fails none.
+alone, that is few of them, and the sightings come here one by one. Then they all fail by the steps, or each
+passes while together they bend the path. The test for that is the score of a stretch's shift (see `moves`).
 """
 
 from collections.abc import Iterator
@@ -19,10 +19,13 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.cost import TIE
 from driftmap.outliers.gating.growth import Growth
 from driftmap.outliers.gating.strain import Strained
+from driftmap.outliers.hypotheses.moves import shifts_under
 from driftmap.outliers.hypotheses.stretches import (
+    SLIP,
     STAND,
     Rival,
     are_stands,
+    effects_of,
     giving,
     roots_of,
     stretch_ends,
@@ -30,17 +33,20 @@ from driftmap.outliers.hypotheses.stretches import (
 from driftmap.outliers.structure import forest
 from driftmap.outliers.structure.joining import IN_VIEW_M
 
+_FALSE_ALARM = 1e-7  # For each stretch.
 _NONE = np.empty(0, dtype=np.int64)
 
 
-def refuted_stands(growth: Growth, known: list[Rival]) -> list[Rival]:
+def slips_of(growth: Growth, known: list[Rival]) -> list[Rival]:
     """But for any that would do without a stretch which a `known` rival doubts."""
-    given = growth.backbone.given
+    given, found = growth.backbone.given, list[Rival]()
     is_lone = given.of_kind(Kind.DOUBTFUL) & (given.anchor > 0)
     seen = np.flatnonzero(is_lone[given.end_claim] & (given.end_node >= given.pose_count))
     if not len(seen) or not len(ends := stretch_ends(growth)):
-        return []
-    found = _refuted(growth, ends, seen)
+        return found
+    found += _refuted_stands(growth, ends, seen)
+    if len(ends := ends[_among(growth, ends, seen)]):
+        found += _strained(growth, ends)
     return [x for x in found if not any(np.isin(x.cut, other.series).any() for other in known)]
 
 
@@ -74,7 +80,17 @@ def _ways_m(growth: Growth) -> Floats:
     return lengths_m.cumsum()
 
 
-def _refuted(growth: Growth, stretches: Ints, seen: Ints) -> Iterator[Rival]:
+def _among(growth: Growth, stretches: Ints, seen: Ints) -> Ints:
+    """The positions of those with one of those sightings not far before them, and another not far after."""
+    given, anchors, ways_m = growth.backbone.given, growth.backbone.ends.anchor, _ways_m(growth)
+    looks, firsts, lasts = np.unique(anchors[seen]), anchors[stretches], given.end_node[stretches]
+    looks_m = np.concatenate([[-np.inf], ways_m[looks], [np.inf]])
+    before_m = ways_m[firsts] - looks_m[looks.searchsorted(firsts, side="right")]
+    after_m = looks_m[looks.searchsorted(lasts) + 1] - ways_m[lasts]
+    return np.flatnonzero(np.maximum(before_m, after_m) < 2 * IN_VIEW_M)
+
+
+def _refuted_stands(growth: Growth, stretches: Ints, seen: Ints) -> Iterator[Rival]:
     """Each stand that several tags speak against: by their sightings on one side of it, or their surveys."""
     given, ends, solution = growth.backbone.given, growth.backbone.ends, growth.state.solution
     is_out = ~solution.inside[given.end_claim]
@@ -108,3 +124,34 @@ def _across(tags: Ints, is_after: Bools, is_out: Bools) -> tuple[Ints, Ints]:
     np.add.at(counts, (tag, is_after.astype(int), is_out.astype(int)), 1)
     is_confirming = (counts[..., 0] > counts[..., 1]).all(axis=1)
     return ids[is_confirming], ids[(counts.sum(axis=2).min(axis=1) > 0) & ~is_confirming]
+
+
+def _strained(growth: Growth, ends: Ints) -> Iterator[Rival]:
+    """For each robot: the stretches whose shift would explain too much, at the noise that the rest show.
+
+    A stand alone is not enough, since a parked camera repeats its errors.
+    """
+    stretches = growth.backbone.given.end_claim[ends]
+    solution, group = growth.state.solution, growth.problem.group
+    most = max(growth.scale, growth.drift) * gate(group.dim, _FALSE_ALARM)
+    residual, predicted = growth.state.tester.innovations(stretches)
+    slopes, dof = roots_of(solution, stretches)[:, :, : group.dim], group.dof
+    whole = slopes.mT @ slopes
+    held = whole - slopes.mT @ predicted[:, :dof, :dof] @ slopes
+
+    def freed(some: Ints | slice, residuals: Floats) -> tuple[Floats, Floats]:
+        gives = times(slopes[some], shifts_under(times(slopes[some].mT, residuals), held[some], whole[some]))
+        return gives, np.einsum("ni,ni->n", gives, residuals)
+
+    gives, gains = freed(slice(None), residual[:, :dof])
+    if not gains.max() > most:
+        return
+    for own in batches(growth.backbone.ends.robots_of(solution.problem.anchor[stretches])):
+        if gains[best := own[gains[own].argmax()]] > most:
+            effects = effects_of(solution, solution.whitened(stretches[[best]])[0][:dof], stretches[own])
+            rest = freed(own, residual[own, :dof] + gives[best] @ effects)[1]
+            limit = most * max(float(np.quantile(rest, 0.75)) / gate(group.dim, 0.1), 1.0)
+            if (gains[own] > limit)[~are_stands(growth, ends[own])].any():
+                series = own[gains[own] > min(limit, gains[best] / 2)]
+                doubts = [Strained(stretches[series], gives[series])]
+                yield Rival(stretches[[best]], stretches[series], _NONE, SLIP, -np.inf, doubts, _NONE)
