@@ -1,8 +1,9 @@
-"""A fleet that has too few cores for three minutes: does it go on answering, and how soon does it recover?
+"""A fleet that has too few cores for ten minutes: does it go on answering, and how soon does it recover?
 
-    taskset -c 0-7 python benchmarks/overload.py [--robots 110] [--cores 1] [--seed 84517]
+    taskset -c 0-3 python benchmarks/overload.py [--robots 75] [--cores 1] [--seed 84517] [--set KEY=VALUE]
 
-With as many `--cores` as there are, it shows the usual costs of the same shift. 110 robots need three cores.
+With as many `--cores` as there are, it shows the usual costs of the same shift. 75 robots need three cores.
+The fleet is cut in halves for one minute in three, as a long shift often is.
 """
 
 import argparse
@@ -16,9 +17,10 @@ import numpy as np
 from fleet_overhead import cpu_s, processes_of
 
 from driftmap import Fleet
+from driftmap.cli.options import overrides_from
 from driftmap.client import RobotClient, RobotError
 
-ROW_S, FROM_S, UNTIL_S, END_S = 30, 60, 240, 390
+ROW_S, FROM_S, UNTIL_S, END_S = 60, 180, 780, 1140
 
 
 def confine(processes, cores):
@@ -29,7 +31,7 @@ def confine(processes, cores):
 
 def status_of(url):
     try:
-        with RobotClient(url, patience_s=0, timeout_s=ROW_S) as client:
+        with RobotClient(url, patience_s=0, timeout_s=ROW_S / 2) as client:
             return client.status()
     except RobotError:
         return None
@@ -44,10 +46,12 @@ def map_wait_s(url):
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    for name, default in ("robots", 110), ("cores", 1), ("seed", 84517):
+    for name, default in ("robots", 75), ("cores", 1), ("seed", 84517):
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--set", action="append", metavar="KEY=VALUE")
     options, cores = parser.parse_args(), sorted(os.sched_getaffinity(0))
-    overrides = {"duration_s": END_S + ROW_S}
+    cuts = [{"from_s": from_s, "until_s": from_s + 60} for from_s in range(70, END_S, 180)]
+    overrides = {"duration_s": END_S + ROW_S, "partitions": cuts} | overrides_from(options.set)
     with (
         Fleet("underfold", robots=options.robots, seed=options.seed, overrides=overrides) as fleet,
         ThreadPoolExecutor(options.robots + END_S // ROW_S) as pool,

@@ -76,7 +76,7 @@ def test_solves_that_nobody_asks_for_take_a_tenth_of_a_slow_robots_time(monkeypa
     table = Table({0: located(20 * 400, 0, at_once=False)})
     monkeypatch.setattr(Reviews, "note", lambda x, now_s, *y: solves.append(now_s) or note(x, now_s, *y))
     monkeypatch.setattr(Ground, "judge", lambda *_: None)  # Its solves can't wait.
-    monkeypatch.setattr(Front, "apply", lambda front, x: apply(front, x, 15.0 * (table.now_s in solves[-1:])))
+    monkeypatch.setattr(Front, "apply", lambda own, x, _: apply(own, x, 15.0 * (table.now_s in solves[-1:])))
     table.run_for(390.0)
     assert len(solves) == 3
 
@@ -85,7 +85,7 @@ def test_on_known_ground_an_engine_that_is_behind_solves_only_once_it_has_caught
     table = Table({0: located(20 * 100, 0, at_once=False), 1: []}).rest()
     table.give(1, [replace(m, t=m.t + table.now_s) for m in located(20 * 90, 1, at_once=False)])
     reviews, apply = table.engine(1)._mapper.solving._reviews, Front.apply
-    monkeypatch.setattr(Front, "apply", lambda front, x: apply(front, x, 15.0 * (not reviews._has_solved)))
+    monkeypatch.setattr(Front, "apply", lambda own, x, _: apply(own, x, 15.0 * (not reviews._has_solved)))
     table.slow_down(1, 15.0)
     table.run_for(31.0)
     with mock.patch.object(reviews, "note", wraps=reviews.note) as solves:
