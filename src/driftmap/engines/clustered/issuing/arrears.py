@@ -10,15 +10,15 @@ from driftmap.engines.clustered.sums.delivery import Delivery
 
 class Arrears:
     def __init__(self, delivery: Delivery) -> None:
-        self._delivery, self._is_behind = delivery, False
+        self._delivery, self.is_behind = delivery, False
         self._numbers: set[int] = set()
 
     def note_time(self, took_s: float) -> None:
         """Of the last step."""
-        self._is_behind = took_s > PIECE_S
+        self.is_behind = took_s > PIECE_S
 
     def step(self) -> bool:
         """Once the path is issued. Returns whether any is still on its way to a sum."""
         on_their_way = {number for number, term in self._delivery.pending.items() if not term.is_flooded}
-        self._numbers = on_their_way if self._is_behind else self._numbers & on_their_way
+        self._numbers = on_their_way if self.is_behind else self._numbers & on_their_way
         return bool(self._numbers)

@@ -13,7 +13,11 @@ from driftmap.model.messages import Change, Record
 from driftmap.model.spans import NetChange, Spans
 
 ECHO_WAIT_S = 3.0  # The exchange hands a record back at once, unless it holds a higher one.
-_MERGED, _LAST = (Subject.PIECE, Subject.CONDITIONAL, Subject.SINGLE, Subject.TERM, Subject.HEARSAY), 2**63
+_LAST = 2**63
+_MERGED = {
+    *(Subject.PIECE, Subject.CONDITIONAL, Subject.SINGLE, Subject.TERM),
+    *(Subject.RELIC, Subject.FORMER, Subject.HEARSAY),
+}
 
 
 class OwnRecords:
