@@ -54,41 +54,46 @@ def test_a_slow_custodian_holds_up_only_half_a_minute_of_path_and_a_split_floods
 
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.long) for seed in (2, 3, 4))])
 def test_a_fleet_that_is_behind_floods_no_more_when_it_splits_and_soon_has_few_sums_again(seed):
-    table = Table(demo(4, seed, **SMALL, duration_s=480), seed=seed)
+    table = Table(demo(4, seed, **SMALL, duration_s=420), seed=seed)
     for robot, takes_s in enumerate([70.0, 25.0, 40.0, 30.0]):
-        table.at(60.0, partial(table.starve, robot, takes_s))
-        table.at(330.0, partial(table.starve, robot, 0.0))
-    table.at(250.0, partial(table.partition, [0, 1]))
-    table.at(330.0, table.heal)
-    table.run_until(475.0)
+        table.at(45.0, partial(table.starve, robot, takes_s))
+        table.at(260.0, partial(table.starve, robot, 0.0))
+    table.at(190.0, partial(table.partition, [0, 1]))
+    table.at(260.0, table.heal)
+    table.run_until(415.0)
     assert len(flooded(table)) <= 12
     assert most_sums(table) <= 4
     assert table.total("terms_on_their_way") <= 8
     table.rest().assert_exact()
 
 
-def test_in_mid_shift_a_flooded_term_is_not_tested_against_every_version_of_a_sum():
-    table = Table(demo(4, 1, **SMALL, duration_s=150))
-    table.run_until(45.0)
-    custodian = max(table.engine(0)._mapper._holdings.sums.values(), key=lambda x: x.sizes).custodian[0]
-    table.starve(custodian, 1000.0)
-    table.run_for(25.0)
-    table.kill(custodian)
-    table.run_until(100.0)
-    with mock.patch.object(delivery, "clash", wraps=delivery.clash) as tests:
-        table.run_for(45.0)
-    print(tests.call_count, len(flooded(table)))
-    assert tests.call_count <= 2 * len(flooded(table)) > 8
-
-
 @pytest.fixture(scope="module")
-def term():
-    """Of robot 1's."""
+def cut_off():
+    """Robot 1 has flooded its terms."""
     table = behind_a_slow_custodian(25)
     table.run_for(22.0)
     table.isolate(0)
     table.run_for(20.0)
-    return flooded(table)[0]
+    return table
+
+
+@pytest.fixture
+def term(cut_off):
+    return flooded(cut_off)[0]
+
+
+def test_only_at_rest_is_a_flooded_term_tested_against_every_version_of_a_sum(cut_off):
+    mapper = cut_off.engine(1)._mapper
+
+    def tests_after_an_increment(at_rest):
+        for held in mapper._holdings.sums.values():
+            held.version += 1
+        with mock.patch.object(delivery, "clash", wraps=delivery.clash) as tests:
+            mapper._delivery.give_up_clashing([], len(cut_off.logs[1]), 0.0, at_rest)
+        return tests.call_count
+
+    tests_after_an_increment(at_rest=False)
+    assert tests_after_an_increment(at_rest=False) == 0 < tests_after_an_increment(at_rest=True)
 
 
 def first_flood_s(term, robot, stop_s):
