@@ -1,5 +1,7 @@
 # The steps beside a slip are covered by solving with them freed
 
+[One cover for all sensors](one-cover.md) has since replaced the owner's two fits. The judge's proposals among lone sightings remain.
+
 ## The problem
 
 Screening and the judge reject as few steps as make the rest fit. Sightings tell only how far a robot went between two looks, so at one look a second, rejecting four steps of a

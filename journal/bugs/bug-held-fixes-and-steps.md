@@ -1,4 +1,4 @@
-# A held position fix was believed, and a repeated step still is
+# A held position fix was believed, and so was a repeated step
 
 **Found by** a tester, a model, with the unchanged programs.
 
@@ -17,6 +17,6 @@ The way must be at least half direct, since a vehicle may post its dock's pose a
 So a fix now counts as held only if another value came before it, and the wheels have not halted since it first came. Sightings need the second too: a parked vehicle's gyro had cost a steady camera 640 of them.
 A sensor that hangs while its vehicle stands is therefore judged as it was before.
 
-**Steps are still open.** Encoders repeat their counts honestly at a steady speed, so equal steps prove nothing. No fix was tried.
+**Steps.** Encoders repeat their counts honestly at a steady speed, so equal steps prove nothing. They are not rejected, but [covered](../one-cover.md), as is a sensor that hangs at a halt.
 
 **Tests.** `tests/verdicts/test_held_readings.py` and `tests/verdicts/test_sensors_that_repeat_themselves.py`.

@@ -9,6 +9,7 @@ import pytest
 from scipy.linalg import eigvalsh
 
 from driftmap.engines.clustered.answers.separation import windows
+from driftmap.engines.clustered.wire.topics import CAMERA_TOPICS
 from driftmap.outliers.doubts import MapDoubt, doubts_in, numbers_of
 from driftmap.robot.queries import JointQuery, Place, RelativeQuery, RobotsQuery
 from tests.engines.clustered.fleet.table import Table
@@ -141,6 +142,12 @@ def test_a_window_is_searched_once_whatever_peers_add_to_the_map(searches):
     after = table.rest().snapshot(0).landmarks
     assert count and np.abs(after.means - before.means).max() > 0.01
     assert [graph for graph, *_ in searches[count:] if len(graph.ids) == len(mine.poses[0])] == []
+
+
+def test_the_doubts_of_one_fault_take_few_bytes_and_few_floods(bent):
+    sizes = [len(x.body) for x in bent[1].records if x.topic in CAMERA_TOPICS and x.owner == 0]
+    assert 0 < max(sizes) < 400
+    assert len(sizes) <= 6
 
 
 def test_an_old_belief_goes_without_a_collection(bent):
