@@ -31,13 +31,15 @@ def test_a_wiped_robot_whose_peer_and_keeper_are_gone_counts_the_force_that_it_l
 
 
 @pytest.mark.long
-def test_sharp_closures_at_the_ends_of_old_disks_stay_out_and_every_robot_lists_them():
+def test_sharp_closures_at_the_ends_of_old_disks_stay_out_and_every_robot_lists_the_same():
     fleet, outcome = played(9920025, "converges")
     assert [other.check for other in outcome.others] in ([], ["shrinks"]), describe(outcome)
     for status in map(fleet.status, fleet.up):
         evidence = fleet.snapshot(status.robot).evidence
         listed = {(owner, seq) for owner, first, last in status.left_out for seq in range(first, last + 1)}
-        assert status.state == "stalled" and (0, 538) in listed
+        assert (
+            status.state == "stalled" and (0, 538) in listed and status.left_out == fleet.status(0).left_out
+        )
         for owner in fleet.up:
             log = list(fleet.source.measurements(owner))
             lacked = absent(evidence, owner, fleet.acknowledged[owner]).tolist()
