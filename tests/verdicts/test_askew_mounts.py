@@ -144,6 +144,18 @@ def test_a_roll_alone_on_a_straight_drive_is_the_log_of_a_sound_camera_among_oth
     assert played(mines[0]).status.calibration["camera_roll_rad"].within is None
 
 
+def test_priors_that_differ_by_a_roll_alone_are_kept_and_put_every_roll_in_doubt():
+    mine = Mine(10, 24, dim=3, bend=0, grade=0).hang_tags(4)
+    for robot, roll in enumerate([0, -2.5, -3]):
+        mine.drive(
+            robot, [go(20, 2)], Camera(every=2, askew_rad=degrees(roll, 0, 0)), hz=10, start_m=2 * robot
+        )
+    table = Table(mine.logs()).rest()
+    for robot in table.up:
+        require_covered(told := Told(mine, table, robot))
+    assert not told.lost()
+
+
 def test_a_turn_shows_a_roll():
     mine = Mine(4, 20, dim=3, bend=0, grade=0).hang_tags(4)
     mine.drive(0, there_and_back(20, 2), Camera(every=2, askew_rad=degrees(3, 0, 0)), hz=10)

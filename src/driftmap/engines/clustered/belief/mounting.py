@@ -1,17 +1,25 @@
 """When a robot publishes how its camera is mounted. See journal/camera-mounts.md."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from driftmap.engines.clustered.path.calibrating import pool_at
 from driftmap.engines.clustered.path.calibration_pool import Pool
 from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.path.store import Store
-from driftmap.gaussian.calibration import Mount
+from driftmap.gaussian import regular
+from driftmap.gaussian.calibration import MOUNT, Camera, Mount, likely_errors
+from driftmap.gaussian.factor import MINE, Factor
+from driftmap.gaussian.gate import gate
+from driftmap.geometry import Group
+from driftmap.outliers.belief import Belief
 
 _MOST_MOUNTS, _MOST_DRIVES = 8, 4  # That it publishes, and looks back at.
 _SLACK = 0.02  # Of a turn, which is fitted to first order.
 _CONTRADICTED_SIGMAS = 4.5
 _BETTER = 1.25  # A sigma can shrink so far only some times, which bounds the news of a steady mount.
+_SHOWN_RAD = 0.005  # A roll with a smaller sigma fails no prior.
 _DECIMALS = 4  # That a record keeps.
 
 
@@ -32,12 +40,42 @@ def mounts_of(store: Store, issued: Issued, pool: Pool, said: tuple[Mount, ...])
     return _revised(pool, said)
 
 
+def with_roll_in_doubt(
+    pool: Pool, belief: Belief, said: tuple[Mount, ...], peers: Iterable[Camera]
+) -> tuple[Mount, ...]:
+    """With a mount of no turn, if its fits don't show its roll and a prior has failed by a roll alone.
+
+    Any such camera may be to blame. The first to say so brings the prior back, so the others go by its word.
+    """
+    if pool.group.dim < 3 or (said and any(said[-1].sigmas)) or not pool.shown:
+        return said
+    priors = (x.factor for x in belief.rejected if x.factor and x.factor.anchor == MINE and x.factor.poses)
+    is_said = any(any(x.sigmas) and not any(x.turn) for peer in peers for x in peer.mounts[-1:])
+    if not (is_said or any(_is_rolled(pool.group, belief, x) for x in priors)):
+        return said
+    if (sigmas := pool.mount[1])[0] < _SHOWN_RAD:
+        return said
+    since = max(pool.since, said[-1].since if said else 0)
+    earlier = tuple(each for each in said if each.since < since)[1 - _MOST_MOUNTS :]
+    return (*earlier, Mount(since, (0.0,) * 3, tuple(sigmas.round(_DECIMALS).tolist())))
+
+
+def _is_rolled(group: Group, belief: Belief, prior: Factor) -> bool:
+    if belief.frame_of(prior.poses[0]) != MINE:
+        return False
+    miss = prior.root @ group.difference(prior.pose_values[0], belief.poses(prior.poses)[0])
+    spread = np.eye(len(miss)) + prior.root @ belief.covariance(prior.poses) @ prior.root.T
+    roll = prior.root[:, group.dim] * likely_errors(group)[MOUNT[group.dim]][0]
+    plain, rolled = (miss @ regular.solve(x, miss) for x in (spread, spread + np.outer(roll, roll)))
+    return bool(rolled < gate(len(miss), 1e-3) < plain)
+
+
 def _revised(pool: Pool, said: tuple[Mount, ...]) -> tuple[Mount, ...]:
     """As it has `said`, unless those fits contradict the last, or know some axis clearly better.
 
     Only turns show a roll, so each axis keeps the best that has been known of it.
     """
-    last = said[-1] if said and any(said[-1].turn) else None
+    last = said[-1] if said and any(said[-1].sigmas) else None
     if not (last or pool.shows_mount) or len(pool.shown) == pool.borrowed:
         return said
     (turn, sigmas), since = pool.mount, max(pool.since, said[-1].since if said else 0)
