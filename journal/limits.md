@@ -17,7 +17,6 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a closure to a pose that two drives of one id may both have | it has only an id and a pose number, and a client that means either posts the same bytes. It goes to the drive that the vehicle was on by then, and is judged there. `evidence.redirected` says so |
 | a closure that nothing can test stays with the id that it names, though it meant a newcomer that never heard of it | swap the two vehicles' starting places. With no tags or priors, every log, record and letter is the same, and the closure means the first drive (`test_untestable_closures_to_either_of_two_vehicles_...`). The answer is right for the closures as they were posted, and in a local frame |
 | a closure that was read against a second drive leaves the map with it, if the first drive has no pin for it | two first drives end within 1 mm of each other, and the named pose is over 25 mm apart (`test_a_pose_inside_a_lost_drives_piece_...`). The disk that had the difference is gone. Before the verdict, the robot heard just what it would from a sound id, and had to use the closure. Nothing else leaves, which the search checks |
-| closures that the wrong drive has rejected stay rejected while their owner is away, and for good if it is dead | true closures to the other drive, and false ones, leave the same floods, the same letters from every other robot and the same notes (`test_true_and_false_closures_that_the_wrong_drive_rejected_...`). The map is right without them. **This is a limit of what is stored, and not of what was sent:** their judge did hear the asks. To use one later takes its owner's pin too, so every rejected closure would have to be kept with a pin, [at 4 to 6% more bytes](closures-by-evidence.md#what-is-left) and 144,000 records a shift |
 | a short new drive on a copy of a running disk passes for the old log, if its robot dies and no old neighbour is left | two first drives take the same steps in another order, and leave the same records and letters. The second life's measurements are the one's, and 13 mm from the other's (`test_a_short_new_drive_on_a_running_backup_...`). Holders count it in `unconfirmed_lives`, and kept the first drive's map in the test |
 | two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
@@ -65,6 +64,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | case | the argument |
 | --- | --- |
 | wheels that spin unseen, against up to four closures from one spot | the data are those of sound wheels and one false run, which is far more common. A stand is covered even then, and so is [any slip against a prior or survey](ties-that-no-contest-saw.md) |
+| closures that the wrong drive of an id has rejected stay rejected if their owner is dead | true closures to the other drive, and false ones, leave the same floods and the same notes on every survivor (`test_true_and_false_closures_that_the_wrong_drive_rejected_...`), and the map is right without them. But their judge did hear different asks, so a second reader did not accept that. To use one later takes its owner's pin too, and keeping every rejected closure with a pin costs [4 to 6% more bytes](closures-by-evidence.md#what-is-left) and 144,000 records a shift |
 
 A second reader [did not accept](check-of-changed-judges.md#the-new-limits) the proofs for a mild closure beyond an old disk's guard, for a long new drive whose neighbours have all restarted, or for notes lost before the upgrade. The first is now used, and its owner says that it is unsure. Neighbours now store their marks, and the robot without notes now says what it may lack.
 

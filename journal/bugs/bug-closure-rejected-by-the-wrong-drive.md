@@ -5,6 +5,6 @@
 **Cause.** A rejection is in a sum for good, unless its judge is cast out.
 
 **Fix.** After a rename the owner floods its rejected closures to that id as measured. A belief uses one in spite of the rejection if it fits just one drive.
-That takes the owner, since no other robot has the measurement. If it has died, they stay rejected, which is [a limit](../limits.md).
+That takes the owner, since no other robot has the measurement. If it has died, they stay rejected. The map is right without them, and [no cheap cure is known](../limits.md).
 
 **Test.** `test_two_drives.py`, the case `first-summed`.
