@@ -21,7 +21,7 @@ A robot-second costs about 25 ms however the shift is set, since pieces and term
 | 8 robots, one long split in each round of 4 minutes | 6 minutes of CPU for six rounds, and 10 testimonies |
 | 4 or 5 poses a second, to save time | It saved none. With so few sightings much path stayed raw, and 400 raw records hid all else |
 | a cut every minute | Hearsay needs a cut between a report and its term. With 6 robots it made 1 to 4 in a quarter of an hour |
-| **and slow robots, with the main job's rates** | That widens the gap, and made 13 to 22 in 24 minutes on each of seven seeds |
+| **and slow robots, with the main job's rates** | That widens the gap, and made 11 to 22 in 24 minutes on each of seven seeds |
 | counting every step's calls | The profiler doubled those robots' time. Every third step is counted, for two robots |
 | solves every 10 s, as a small map has them | They were 40% of the time. The shift solves once a minute, as a large map does |
 | the same lines for any mine | Another mine is mapped later, so its belief still grows in round 4. The mine is fixed, and `--seed` changes only the order of events |
@@ -32,7 +32,7 @@ virtual robots, and are not counted. **Calls** are those that the package's own 
 **Noise.** Any change to the engine acts like another seed. Over four seeds the accounts' rows varied by a third, flooded terms by a factor of two, and rare kinds from none to a few. My first table failed on a relic that
 came late by chance. So rare kinds have only a ceiling, and growth must exceed both 30% and a quarter of the line.
 
-**What it can't see.** A slope of under about 1% of a line a minute, and costs that follow the square of the fleet. The path's memory rises by a sixth in this shift while bounded caches fill, and would hide a leak of that size.
+**What it can't see.** A slope of under about 2% of a line a minute, and costs that follow the square of the fleet. The path's memory rises by a sixth in this shift while bounded caches fill, and would hide a leak of that size.
 The longer and larger runs of the benchmark are for those.
 
 ## Still growing
