@@ -130,7 +130,7 @@ def _is_unfed(fleet: VirtualFleet, robot: int) -> bool:
 def may_stall(fleet: VirtualFleet, auditor: ForgivingAuditor, robot: int) -> bool:
     """Whether a closure in its group waits for a robot there whose lost disk was never fed again.
 
-    Or whether it uses one at a pose that lost measurements would move, and the tags with it.
+    Or whether it uses one at a pose that lost measurements would move, and gives that as its reason.
     """
     group = next(group for group in groups_of(fleet.up, fleet.live_links()) if robot in group)
     unfed = [peer for peer in group if _is_unfed(fleet, peer)]
@@ -140,6 +140,8 @@ def may_stall(fleet: VirtualFleet, auditor: ForgivingAuditor, robot: int) -> boo
         for table in (log.tables[kind] for kind in TO_PEERS if kind in log.tables):
             if (np.isin(table.seq, missing) & (np.isin(table.peer, unfed) | (owner in unfed))).any():
                 return True
+    if "may move this robot's answers" not in fleet.status(robot).reason:
+        return False
     owners = evidence.included.keys() - (set(group) - set(unfed))  # The others can mend that.
     return any(_hangs_from_lost_path(fleet, auditor, robot, owner) for owner in owners)
 
