@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.virtual.aims import new_drives
+from driftmap.virtual.new_drives import MixUp
 from driftmap.virtual.trial import Trial
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure
@@ -86,7 +87,8 @@ def test_nothing_but_the_closures_that_were_read_against_the_second_drive_leaves
     require_no_violation(new_drives(7506))
 
 
-def test_the_second_drives_rejections_keep_no_robot_answering_from_that_drive():
+def test_the_second_drives_rejections_keep_no_robot_answering_from_that_drive(monkeypatch):
+    monkeypatch.setattr(MixUp, "lingers_on", lambda *_: False)  # That excuse would hide the fault.
     require_no_violation(new_drives(7544))
 
 
