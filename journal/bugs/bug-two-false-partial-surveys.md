@@ -22,6 +22,9 @@ Four of those have only four surveys, so that rejecting any one explains the res
 **A wrong guess.** At first those further sets could also win, and were tried even if the rigid search had blamed nothing. With a tag size 2% off, a rolled map with one "false" survey then beat the rest:
 4 of 12 drives missed the truth and 5 stalled, where one had done each. Now they are only covered, and only if some survey must be false.
 
+That one miss was older. The strain cost a true survey, and the other five allowed a placing that was 57 m off. So if owners are sure of an error, and the shape fits all the surveys as a rigid body,
+that placing is a covered conflict. It went from 399 sigma to 1.4, and none of 12 fresh drives missed. The true surveys are still rejected.
+
 Of 150 fresh mines with two false surveys (seeds 1001 to 1448, in threes), two with over four surveys still miss. In 1112 one mistake explains all five.
 In 1229 three conflicts are listed, and none of them is the truth. That was not traced.
 

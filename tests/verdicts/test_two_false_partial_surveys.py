@@ -22,8 +22,9 @@ def test_two_false_partial_surveys_are_rejected_or_covered(trigger):
     played(mine).require_covered()
 
 
-def test_a_wrong_tag_size_does_not_pass_for_one_false_survey():
-    played(partly_surveyed(10, 0.04, 0, Camera(scale=1.02))).require_covered()
+@pytest.mark.parametrize("seed", [10, 2], ids=["it would roll the map", "it has turned the map round"])
+def test_a_wrong_tag_size_does_not_pass_for_one_false_survey(seed):
+    played(partly_surveyed(seed, 0.04, 0, Camera(scale=1.02))).require_covered()
 
 
 def drawn(seed):
