@@ -75,6 +75,7 @@ SELDOM_SEEN = {
     310046: "a piece has one look of the old place",
     310013: "the later looks differ from a sum",
     310032: "one look is rejected, and another leans its way",
+    320001: "its lone looks pass for noise",
 }
 
 
