@@ -20,6 +20,11 @@ The mean must now pass too, and the tester's 14 drives are as they were before t
 
 The audit's own estimate had the same fault, and called four of six right answers 2.5 to 2.8 times too wide. It now goes by the times too, in code of its own.
 
+**A lag that was found, and dropped.** Of 30 more drives with a pose every 20 cm, two missed. In one, at 36 sigma, the lag explained a χ² of 1,045. But the fit without it had a χ² of 4.2 on its first step, whose span is a guess,
+and steps are held against the typical one, which had 0.1. So the whole fit was dropped as faulty. A step may now keep a hundredth of what the errors explain, and all of 24 such drives are within 4 sigma.
+The cover for sensors that disagree, which came meanwhile, leaves three of them 4.6 sigma off by itself, with no lag found.
+The other, at 11 sigma, has a lag of 0.04 s that its log shows by only 3.5 sigma. That is [the limit](../limits.md#a-bias-that-is-likely-but-not-sure) that a gyro's bias has too.
+
 **Cost.** Eight bytes a step in a robot's scratch files, and eight a measurement in the audit. If `t` changes its rate in mid-drive, as in a replay, the lag seems to change too: one such drive lost three true measurements and disputed a tag, and was still covered. A drive with keyframes still counts its lag in poses.
 
 **The one pose of a stop.** With a pose every 20 cm, the step into that pose has the whole stop in it, so its speed was nearly nil. But its neighbours place it, and the lag holds those back.

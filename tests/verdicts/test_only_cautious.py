@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from tests.verdicts import test_errors_that_cost_true_ones as steady
+from tests.verdicts.mines import Camera
 from tests.verdicts.test_cameras import with_a_noisy_robot
 from tests.verdicts.test_frozen_logs import frozen, settled
 from tests.verdicts.test_ties_that_go_uncovered import partly_surveyed
@@ -47,6 +48,7 @@ def in_frame(mine, frame, place):
 
 
 CASES = {
+    "partial surveys and a wrong tag size": lambda: partly_surveyed(0, 0.04, 0, Camera(scale=1.02)),
     "partial surveys and a free roll": lambda: partly_surveyed(300013, 0.01, 8),
     "a wrong tag size in space": lambda: steady.one_wrong_tag_size(0.03),
     "scales that differ": lambda: steady.scales_that_differ(0.03),

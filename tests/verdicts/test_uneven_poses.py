@@ -113,3 +113,10 @@ def replayed_at_two_rates(seed, slowing=0.5):
 @pytest.mark.parametrize("seed", [14, 17])
 def test_a_replay_that_changes_its_rate_disputes_no_tag(seed, trigger):
     played(replayed_at_two_rates(seed, 0.5 * trigger)).require_undisputed()
+
+
+def test_a_lag_is_kept_though_its_model_leaves_a_little_on_one_step():
+    mine, poses = stop_and_go(9, by_distance, lag_s=0.2)
+    told = played(mine)
+    assert told.status.calibration["camera_lag_poses"].covered > 1
+    assert told.nearby_sigmas(poses[::8]).max() < 4, MISSED
