@@ -52,6 +52,10 @@ Faults that the logs can't show are left out, and so are fleets that took over 2
 | fleets | judged | missed: with no cover, and with it | median sigma over 1.5 times wider |
 | --- | --- | --- | --- |
 | eight passing faults: a hang, a repeat, a slide, a gyro's glitch, a knock, dust, fading wheels, a mirror | 74 | 19, 0 | 1 |
+| `small_fleets` of every kind, while the judge's test of a shift was deleted | 33 | 2, 1 | 2 |
+| its spins, stuck wheels, late cameras, false measurements and sound fleets, with that test back | 50 | 1, 0 | 0 |
+
+Two in five of the last were too slow to be judged. All three rows are from before the blame between two verdicts was added.
 
 ## What each part gains
 
@@ -61,6 +65,7 @@ Faults that the logs can't show are left out, and so are fleets that took over 2
 | the known errors as unknowns | A late camera, which was already covered, was blamed for the whole drive: 9 to 21 times too wide |
 | leaving out a run that stands out | Not measured by itself. The first draft lacked it, and the six tests whose slips it left too wide now pass |
 | hearing rejected last looks, and going on at a changed pace after them | Three tests of slips beyond the last tag were 8 to 61 sigma off |
+| blaming the camera between rejected steps that undo each other | A camera that falls behind pulls only at the two ends, and the search blamed it to the end of the drive, which nothing checks. Five of 14 drives were 8 to 27 sigma off |
 | starting the verdicts' fit from the tags on both sides of a rejected run | A step that was repeated through a turn left a false minimum, and 600 times the sigma. The steps' blame also starts from the rejected runs since then |
 | dropping from the map a rival that the rest refutes by 100 sigma | A mirrored world fits one robot's log. It made a sound peer 53 times wider, where it is now 2 to 7 |
 

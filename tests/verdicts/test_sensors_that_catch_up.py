@@ -32,7 +32,9 @@ def test_poses_are_covered_while_the_odometry_is_held(trigger):
     played(mine).require_covered()
 
 
-@pytest.mark.parametrize("seed", [0, *(pytest.param(x, marks=pytest.mark.long) for x in range(1, 14))])
+@pytest.mark.parametrize(
+    "seed", [0, 2, *(pytest.param(x, marks=pytest.mark.long) for x in (1, *range(3, 14)))]
+)
 def test_so_is_one_at_any_rate(seed):
     rng = np.random.default_rng(seed)
     hz, m_s, late_s = pick(rng, 5, 10, 20), pick(rng, 1, 2), pick(rng, 0.2, 0.4, 1)

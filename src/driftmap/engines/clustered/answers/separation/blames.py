@@ -23,6 +23,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 GATE = 6.5**2  # Of a stretch's pull. A window has thousands of stretches.
 _ROUNDS = 12  # Of loosening, for one blame.
 _LONGER = 3  # Times the shortest blame.
+_UNDONE = 0.75  # Of the furthest that rejected steps lead astray: the most that they leave in the end.
 _BESIDE, _LEAP = 3, 3.0  # So many steps on each side of a run, and so many times their range.
 
 
@@ -65,7 +66,28 @@ def _of_any_sensor(graph: Graph, judged: Hypothesis, steps: Ints, fit: Fit, is_s
     steered = fitted(graph, whole, graph.start) if len(doubted) else fit
     found += [_blame(graph, sensor, whole, steered, whole) for sensor in (CAMERA, FIXES)]
     stand = [x for x in found if _is_quiet(x.fit) and (is_suspect or _is_checked(graph, x, fit))]
+    stand += _between_verdicts(graph, whole, steps, fit.nodes, steered.nodes)
     return [x for x in stand if x.length <= _LONGER * (min(x.length for x in stand) + 1)] or found
+
+
+def _between_verdicts(
+    graph: Graph, whole: Hypothesis, steps: Ints, judged: Floats, start: Floats
+) -> list[Blame]:
+    """The blame on the camera from the first of those rejected steps to the last, if they undo each other.
+
+    A camera that is off by a steady amount pulls only at the two ends, and each looks like a slip.
+    """
+    rows, (seqs, places, _), dim = graph.steps, graph.columns(CAMERA), graph.group.dim
+    at = np.flatnonzero(np.isin(rows.seqs, steps))
+    errors = graph.group.pose_residual(judged[rows.a[at]], judged[rows.b[at]], rows.values[at])[0]
+    sums_m = np.linalg.norm(errors[:, :dim].cumsum(axis=0), axis=1)
+    if not len(at) or not sums_m[-1] < _UNDONE * sums_m.max():
+        return []
+    is_loose: Bools = np.zeros(len(graph.ids), dtype=np.bool_)
+    is_loose[max(rows.b[at].min() - HIDDEN_STEPS, 0) : rows.b[at].max() + HIDDEN_STEPS] = True
+    muted = whole._replace(out=np.union1d(whole.out, seqs[is_loose[places]]))
+    fit = fitted(graph, muted, start)
+    return [Blame(CAMERA, muted, fit, is_loose, int(is_loose.sum()))] if _is_quiet(fit) else []
 
 
 def _of_wheels(graph: Graph, hypothesis: Hypothesis, steps: Ints, fit: Fit) -> list[Blame]:
