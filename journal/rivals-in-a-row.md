@@ -10,7 +10,7 @@ The first and the last step are tried too, since their ties move those poses the
 
 | drives of `tests/verdicts/slipping.py` | with the bound | no bound | **no bound, and rows** |
 | --- | --- | --- | --- |
-| seed 106, a spin: settles | yes | no, after 30,000 steps | yes |
+| seed 106, a spin: its search ends | yes | no, after 30,000 steps | yes |
 | its widest and median sigma of a pose, m | 1.7 and 0.73 | 17 and 2.7 | 1.6 and 0.18 |
 | seed 117, stuck wheels: its widest sigma, m | 1.3 | 4,079 | 0.83 |
 | its trials | | over 100 | 8 |
@@ -25,7 +25,11 @@ The bound had hidden the waste: its 24 trials all went on one row, and the next 
 | --- | --- | --- | --- | --- | --- |
 | with the bound | 686 | 308 | 103 | 563 | calibrations, passes, rivals, stretches |
 | no bound | 473 | 640 | 12 | 131 | the same |
+| no bound, and rows | 448 | 640 | 12 | 474 | the same |
 
 So the bound did not even keep that log from stalling. The allowance counts steps, whatever their size, which is why it takes minutes to use up.
+
+**What it still costs.** Drawn fleet 9410024 has stuck wheels among keyframes. It settled after 120 s of CPU at the last release, and now gives up after 151 s, within 2.7 sigma both times.
+Its steps in doubt are no rows, since sightings touch their poses. Other changes came between those two runs, and we did not measure this one alone.
 
 **Tests.** `test_a_rival_wins_however_many_have_lost_before_it`, `test_a_row_of_steps_in_doubt_is_one_rival` and `test_a_search_that_is_cut_short_is_not_settled`.

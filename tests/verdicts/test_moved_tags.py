@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.test_small_moves import TAG, passes
-from tests.open_bugs import with_control
+from tests.open_bugs import open_bug, with_control
 from tests.verdicts.drawn.rigs import DrawnMine
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.knocks import Knock
@@ -17,7 +17,7 @@ from tests.verdicts.mines import (
     cruise,
     there_and_back,
 )
-from tests.verdicts.told import played
+from tests.verdicts.told import MISSED, played
 
 
 def require_both_places(mine, tag):
@@ -99,6 +99,20 @@ def test_a_move_that_each_robot_has_one_look_of_is_covered(seed):
 @pytest.mark.parametrize("robot", [0, 1])
 def test_and_one_that_a_sum_hides(robot):
     played(mine := seldom_seen(300008), robot).require_covered(6, tags=mine.tags_at(np.inf))
+
+
+@open_bug(MISSED, "a calibration explains the looks away, or no one test has enough of them")
+@pytest.mark.parametrize("seed", [320008, 320020])
+def test_and_one_that_still_goes_unseen(seed):
+    played(mine := seldom_seen(seed)).require_covered(6, tags=mine.tags_at(np.inf))
+
+
+@pytest.mark.long
+@open_bug(MISSED, "three rejected ranges give no second place; the wrong tag size was not traced")
+@pytest.mark.parametrize("seed", [8200006, 9410070], ids=["a move among ranges", "a tag size with tilts"])
+def test_a_drawn_fleet_whose_tags_still_mislead(seed):
+    failures = Trial(seed).run().failures
+    assert not failures, failures[0]
 
 
 @with_control

@@ -3,6 +3,7 @@
 Virtual time gives computation away, so these count the engine's work.
 """
 
+from collections import Counter
 from itertools import count
 
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.path.planner import Planner
 from driftmap.gaussian.linearisation import Lineariser
+from driftmap.outliers.hypotheses.rivals import Contest
 from tests.open_bugs import open_bug, open_bug_with_control, with_control
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.mines import (
@@ -64,10 +66,12 @@ def test_the_true_steps_between_outages_are_kept(seed):
     told.require_covered()
 
 
-def test_a_row_of_steps_in_doubt_is_one_rival():
-    """Fifty steps lie between two looks. A trial without each of them would use up the allowance."""
-    (table := posted_until(Slip.drawn(106).mine(), np.inf)).run_for(10.0)
-    assert table.status(0).settled, table.status(0).reason
+def test_a_row_of_steps_in_doubt_is_one_rival(monkeypatch):
+    """Fifty steps lie between two looks. A trial without each of them has used up the allowance."""
+    wins, trials = Contest._wins, Counter()
+    monkeypatch.setattr(Contest, "_wins", lambda own, rival: trials.update([own]) or wins(own, rival))
+    posted_until(Slip.drawn(106).mine(), np.inf).pose(0)
+    assert 0 < max(trials.values()) < 50
 
 
 @LONG

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from driftmap.robot.queries import JointQuery
-from tests.open_bugs import with_control
+from tests.open_bugs import open_bug, with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, cruise
 from tests.verdicts.test_ties_that_go_uncovered import partly_surveyed
-from tests.verdicts.told import played
+from tests.verdicts.told import MISSED, played
 
 
 @with_control
@@ -53,3 +53,8 @@ def test_where_one_mistake_explains_them_as_well_as_two_no_place_is_said_to_be_p
     placed = tags.ids[np.array(tags.frames) == "mine"].tolist()
     answer = json.loads(told.table.query(0, JointQuery(tuple(placed), ())))
     assert placed and answer["protection_m"] == [None] * len(placed)
+
+
+@open_bug(MISSED, "three conflicts are listed, and none is the truth")
+def test_and_two_among_five_that_tie_in_many_ways():
+    played(drawn(1229)).require_covered()
