@@ -27,6 +27,10 @@ The rule as built counts 30 s in place of two pieces, since a fast vehicle cuts 
 sends no terms at all. Such an owner also keeps the sum that it is adding to. Otherwise it would give that to the slow custodian each minute and open another, which is how an [earlier rule](the-last-increment.md#a-custodian-that-takes-nothing) ended with 1,443 sums.
 At first it handed over none at all, and in the real fleet below the sums then rose for as long as the cores were full. So it now hands over those that it has left.
 
+**A loop of my own making.** With 30 s alone, four robots that stepped every 12 s still had 9 sums five minutes after their restarts, where they used to have 2. Their custodians were joining what the restarts had left,
+so terms waited for up to 12 steps, and their owners opened more sums to join. Waiting for 6 of the owner's own steps as well left 10 sums, and waiting for 10 left 2. The rule has 12, which an engine that keeps up takes well within the 30 s.
+That came after the table's last row was measured.
+
 Its own sum is the "fewer and larger terms" that a slow custodian needs: that one later takes it in one increment. The evidence also reaches peers after one slow step, where it took three.
 
 **The cost** is one or two more sums for each robot that is behind, and separator sums for the closures between them. In the last row there were 71 sums a minute after the cores came back, 18 after two minutes and 12 after three.
