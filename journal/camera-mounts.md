@@ -62,6 +62,7 @@ At first only the robots that saw the rejection did so. The first to speak broug
 - **That a sum with tilts needs nothing.** With a roll, its tags lean against the inclinometer's up. Without that lean the model expected strain, saw none, and was sure that there was no roll.
 - **That a finite turn is the better column.** Its second order is a stretch of 0.1%, which stiff factors took for evidence.
 - **That pieces from before the mount was found hardly matter.** A narrow camera's mount first looks like a gyro's bias. The later estimate took that bias back from pieces that could not take the mount.
+- **That one more unknown costs a sound camera nothing.** A fit is dropped if a moved tag explains more than the errors do, and the mount's freedom was charged to those. A gyro's bias of 5.7 sigma then went uncovered, 10.5 sigma off. The mount is now charged only where it pays.
 - **Publishing again only when a sigma has halved.** The status stayed at 0.9° for 1.5°.
 
 ## Real logs
@@ -80,8 +81,8 @@ Now a calibration brings back only the closures that then pass the plain gate. W
 | `ntu_r3_02` proradio | 79%, 4.5 | 79%, 4.5 | 75 to 76% |
 | `ntu_r3_02` wifi | 93%, 3.5 | 93%, 3.5 | 87 to 89% |
 
-The oracle has all the data and the labels of the false closures, and covers its posterior of each of ten sets of steady errors. So the rest is a limit. The second row fell because the false rival had also doubled every sigma.
-It is under the oracle, and we did not trace why. Freeing every axis once one is off gave 71%, and nothing elsewhere, so it was left out. A sandwich of residuals gave the oracle only 52 to 93%.
+The oracle has all the data and the labels of the false closures, and covers its posterior of each of ten sets of steady errors. So on four logs the rest is a limit. The second row fell because the false rival had also doubled every sigma.
+It is under the oracle, for no known reason, and so is an open bug. Freeing every axis once one is off gave 71%, and nothing elsewhere, so it was left out. A sandwich of residuals gave the oracle only 52 to 93%.
 
 ## Still open
 

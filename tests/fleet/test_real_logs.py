@@ -32,21 +32,22 @@ def test_a_real_log_keeps_every_promise(tmp_path, public_data, name):
 
 
 @pytest.mark.parametrize(
-    "name",
+    ("name", "share"),
     [
-        "kth_r3_00_d06_d09_d10_proradio",
-        "kth_r3_00_d06_d09_d10_wifi",
-        "kth_r3_01_n01_n04_n05_wifi",
-        "ntu_r3_02_d02_n04_n13_proradio",
-        "ntu_r3_02_d02_n04_n13_wifi",
+        ("kth_r3_00_d06_d09_d10_proradio", 0.95),
+        pytest.param("kth_r3_00_d06_d09_d10_wifi", 0.8, marks=open_bug("ellipses hold", "not traced")),
+        ("kth_r3_01_n01_n04_n05_wifi", 0.9),
+        ("ntu_r3_02_d02_n04_n13_proradio", 0.74),
+        ("ntu_r3_02_d02_n04_n13_wifi", 0.86),
     ],
 )
-def test_a_real_log_is_covered_as_far_as_it_shows_its_errors(public_data, name):
-    """Its errors come and go, so 95% can't be promised. But no pose is far out, and most are inside."""
+def test_a_real_log_is_covered_as_far_as_it_shows_its_errors(public_data, name, share):
+    """Its errors come and go, so 95% can't be promised. The `share` is about what an oracle reaches."""
     source = open_source(public_data / f"multi/cosmo/{name}.jrl.gz")
     at_once = {x: [replace(m, t=m.t / 2000) for m in source.measurements(x)] for x in source.robots}
     table, auditor = Table(at_once).rest(), Auditor(source.measurements, source.truth())
     findings = [auditor.examine(table.snapshot(robot)) for robot in table.up]
     assert all(each.near and each.smallest_ratio >= 1 for each in findings)
     assert (worst := max(each.mahalanobis.max() for each in findings) ** 0.5) < 5, f"{worst:.0f} sigma"
-    assert sum(each.inside for each in findings) > 0.6 * sum(each.scored for each in findings)
+    inside = sum(each.inside for each in findings) / sum(each.scored for each in findings)
+    assert inside >= share, f"ellipses hold {inside:.0%}"

@@ -4,12 +4,16 @@ import numpy as np
 import pytest
 from scipy.stats import chi2
 
+from driftmap.audit.auditor import Auditor
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.wire import pieces
 from driftmap.engines.clustered.wire.topics import subject_of
+from driftmap.formats import open_source
 from driftmap.gaussian.calibration import MOUNT
+from driftmap.virtual.fleet import VirtualFleet
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_calibration import converged
+from tests.open_bugs import open_bug
 from tests.verdicts.drawn.rigs import pick
 from tests.verdicts.mines import Camera, Inclinometer, Mine, Wheels, go, there_and_back, turn_round
 from tests.verdicts.told import MISSED, Told, played, require_bound, sigmas_off
@@ -215,6 +219,25 @@ def test_a_steady_mount_is_published_a_few_times_and_a_true_one_never():
         )
     owners = [x.owner for x in played(mine).table.records if subject_of(x.topic) is Subject.CAMERA]
     assert set(owners) == {0} and len(owners) <= 6
+
+
+@pytest.mark.long
+@open_bug("robot 0 is .* from the batch", "sums have no higher orders")
+def test_different_mounts_leave_the_means_the_batchs():
+    settings = {"duration_s": 60, "dimension": 3, "noise.camera_spread": 0.03}
+    fleet = VirtualFleet(
+        open_source("shift", robots=4, seed=0, overrides=settings), "clustered", 0, feed_s=1.0
+    )
+    fleet.run_shift()
+    assert fleet.settle(30.0) is not None
+    finding = Auditor(fleet.source.measurements).examine(fleet.snapshot(0))
+    assert finding.near, f"robot 0 is {finding.distance}"
+
+
+@pytest.mark.long
+@open_bug("true measurements are rejected", "tilts disagree with a sum whose tags lean")
+def test_and_cost_no_true_tilts():
+    played(drawn_fleet(1005, 3)).require_kept("tilt")
 
 
 def drawn_fleet(seed, dim):

@@ -75,7 +75,7 @@ def with_a_slight_bias(seed):
     return played(mine)
 
 
-@pytest.mark.parametrize("seed", [1007, 1035])
+@pytest.mark.parametrize("seed", [1007, 1035, 7105])
 def test_sums_cover_a_bias_that_the_log_shows_by_four_and_a_half_sigma(seed):
     with_a_slight_bias(seed).require_covered()
 
