@@ -40,8 +40,4 @@ gave the pose 0.86 of the batch's sigma. Giving an earlier word there would make
 **An earlier way** to the same symptom was mended before. In schedule 6379 a power loss took a report and left its path, and the next life said nothing until its own first piece. A new life now reports at once
 if it knows of no report as new (`test_a_start_reports_the_pose_whose_report_a_power_loss_took`).
 
-**Schedule 6379 then failed again,** and the judge was changed for it. A robot is wiped as it drives, so its last report is of the steady pose 801, while its peers hold its path up to 871. It is fed again, and 0.45 s later a peer,
-which has yet to hear of that, is asked. The judge owed the newest pose from the instant at which the log was whole, though "settled" allows for 6 s. Only both poses in every report would pass that, at 7% of every link.
-The newest pose is now owed 6 s after a log has come back. For a robot that has lost nothing, it is owed at once, as before.
-
 **Tests.** `test_a_peers_last_pose_is_at_the_batch_if_the_contact_ends_just_after_its_last_path`, and `test_a_report_is_at_the_batch_for_a_holder_of_later_path_that_has_heard_no_other`, whose four cases were 6 to 17 mm off before.

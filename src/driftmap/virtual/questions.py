@@ -9,7 +9,6 @@ import msgspec
 import numpy as np
 
 from driftmap.audit.checks.compare import EXACT_VARIANCE, sigma_ratios
-from driftmap.audit.checks.timing import FEW_S
 from driftmap.audit.observed import Answer, Logs, Query, ReadBack
 from driftmap.audit.promises import read_back
 from driftmap.model.answers import LastPoseJson, PoseJson, RobotsJson
@@ -42,22 +41,17 @@ class RefusedError(Exception):
 
 
 def newest_queries(fleet: VirtualFleet, answer: Answer) -> Iterator[Query]:
-    """Where the robot is, and where the others are, as far as its engine says.
-
-    A settled robot may be a few seconds behind a peer, and so behind one that has just got its log back.
-    """
+    """Where the robot is, and where the others are, as far as its engine says."""
     status = fleet.status(answer.robot)
     answer = replace(answer, settled_s=fleet.now_s if status.settled else None)
-    included = snapshot.evidence.included if (snapshot := answer.snapshot()) else {}
-    whole = {robot for robot, ranges in included.items() if ranges.max() <= fleet.acknowledged.get(robot, -1)}
+    included, logged = (snapshot := answer.snapshot()) and snapshot.evidence.included, fleet.acknowledged
+    whole = {robot for robot, ranges in (included or {}).items() if ranges.max() <= logged.get(robot, -1)}
     with suppress(Refusal):
         body = msgspec.json.encode(fleet.pose(answer.robot))
         yield Query(answer, "pose", body, peers=[*whole & {answer.robot}])
     with suppress(Refusal):
-        body, since_s = fleet.query(answer.robot, RobotsQuery()), fleet.now_s - FEW_S
-        peers = sorted(whole.intersection(status.peers))
-        owed = [x for x in peers if not fleet.hosts[x].has_lacked(int(included[x].max()), since_s)]
-        yield Query(answer, "robots", body, peers=owed)
+        body = fleet.query(answer.robot, RobotsQuery())
+        yield Query(answer, "robots", body, peers=sorted(whole.intersection(status.peers)))
 
 
 def wide_newest_poses(fleet: VirtualFleet) -> Iterator[str]:
