@@ -5,6 +5,7 @@ import pytest
 from driftmap.engines.clustered.issuing.marks import Marks
 from driftmap.virtual.aims import used_ids
 from driftmap.virtual.used_ids import trial_of
+from tests.open_bugs import open_bug
 
 
 def test_closures_that_the_first_vehicle_rejected_unnamed_go_to_the_second():
@@ -31,6 +32,13 @@ def test_a_closure_may_go_to_the_other_vehicle_only_if_it_fits_that_one_too():
     pairs = [pair for pair in zip(source.measurements(3), source.meant(3), strict=True) if pair[0] != pair[1]]
     assert len(pairs) > 10
     assert all(source.fits(3, meant) and not source.fits(3, posted) for posted, meant in pairs)
+
+
+@pytest.mark.long
+@open_bug("false_settled", "a term names whichever of two running vehicles holds their id's record")
+def test_a_closures_term_follows_the_vehicle_that_answered_it():
+    violation = trial_of(used_ids(34027), "clustered").run().violation
+    assert violation is None, str(violation)
 
 
 def test_a_newcomer_that_is_still_catching_up_does_not_mix_its_log_with_the_first():
