@@ -12,7 +12,14 @@ Dropping whichever witness disagrees with the rest was not built: it would let a
 
 All 12 are now within 4 sigma. Nothing is flooded but the camera's record, which a lag always had.
 
-**Left.** The other two are in 3D, with no prior, and with closures that only just pass. The vehicles are always 4 m apart, so a map that is a tenth too short explains those closures as well as the lag does.
+**A regression.** At first the prior was silenced whatever the closures said. Eleven closures that were all 0.1 m off ahead and 0.1 m off to the side then passed for a lag of 0.98 poses, since each fitted one by itself.
+The sound robot's error bars were 2.0 times the batch's, and its peers' 1.4. We first suspected the cover for disagreeing sensors, but it had no window.
+Now the prior keeps its vote if the lag leaves a common pull that is sure and has over a quarter of the χ² that the lag explains. Those closures leave 40 of 40.
+In 18 late convoys, in 2D and 3D at 2 to 7 poses a second, the most was 14 of 683, and all are covered. `test_the_new_drives_closures_cease_to_pull_at_strangers_poses` guards it.
+
+**Left.** A lag that closures have shown stays until the robot's own path rules it out, even if their drive is cast out. That only widens error bars.
+
+Of the 14 drives, the other two are in 3D, with no prior, and with closures that only just pass. The vehicles are always 4 m apart, so a map that is a tenth too short explains those closures as well as the lag does.
 The belief covers that stretch, and the pulls are taken after it. Poses near the start are 14 sigma off, and tags as seen from a pose 46.
 
 **Test.** `test_a_prior_from_before_the_vehicle_moved_off_does_not_outvote_the_closures`.
