@@ -28,7 +28,8 @@ All 12 drives with a false survey now pass. Sound drives must still claim the mi
 
 **What failed.** At first a second placing also excused wide tags, as a mirror image does. That let error bars of three times the batch's pass in a local frame, so now it excuses only the frame.
 Excusing a local frame by a tie of two surveys mended nothing, and was taken out.
+The allowance for a valley first held for any map with one rough survey. [A second reader](../second-reading-of-error-bars.md) found that, and it now holds only where whole surveys don't place the map.
 
 **Cost.** About 4 s for each solve of a small map that has such surveys and no prior. Other maps pay nothing.
 
-**Tests.** `9103758`, `test_the_joint_test_of_the_truth_is_as_sharp`, `test_the_audit_allows_for_two_placings` and `test_but_not_where_there_is_only_one`.
+**Tests.** `9103758`, `test_the_joint_test_of_the_truth_is_as_sharp`, `test_the_audit_allows_for_two_placings`, `test_but_not_where_there_is_only_one` and `test_nor_where_whole_surveys_place_the_map`.

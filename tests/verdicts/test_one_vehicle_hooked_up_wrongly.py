@@ -3,28 +3,37 @@
 import pytest
 
 from tests.engines.clustered.fleet.table import Table
-from tests.open_bugs import with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import Mine, Wheels, cruise
-from tests.verdicts.told import MISSED, Told, played
+from tests.verdicts.told import DISPUTED, MISSED, Told, played
+
+
+def with_a_third_vehicle(is_clockwise):
+    mine = Mine(1, 45).hang_tags(6)
+    for robot, start_m in enumerate([0, 20]):
+        mine.drive(robot, [cruise(20, 1)], hz=10, start_m=start_m)
+    mine.drive(2, [cruise(20, 1)], hz=10, start_m=10)
+    for each in mine.measurements[2] if is_clockwise else ():
+        if each["kind"] == "sighting":
+            each["value"][1] *= -1
+    return mine
 
 
 @pytest.mark.long
 @with_control
 def test_clockwise_bearings_leave_every_robot_covered(trigger):
-    """They still dispute tags that peers see rightly, but those peers' means stay at the batch's."""
-    mine = Mine(1, 45).hang_tags(6)
-    for robot, start_m in enumerate([0, 20]):
-        mine.drive(robot, [cruise(20, 1)], hz=10, start_m=start_m)
-    mine.drive(2, [cruise(20, 1)], hz=10, start_m=10)
-    for each in mine.measurements[2] if trigger else ():
-        if each["kind"] == "sighting":
-            each["value"][1] *= -1
-    table = Table(mine.logs()).rest()
+    table = Table((mine := with_a_third_vehicle(trigger)).logs()).rest()
     for robot in table.up:
         (told := Told(mine, table, robot)).require_covered()
         assert told.nearby_sigmas(range(0, 200, 50)).max() < 5, MISSED
-        assert robot == 2 or told.finding().worst_m < 0.01
-    assert trigger or not told.status.disputed
+        finding = told.finding()
+        assert finding.compared and finding.near and finding.smallest_ratio >= 1
+
+
+@pytest.mark.long
+@open_bug_with_control(DISPUTED, "journal/bugs/bug-one-vehicle-hooked-up-wrongly.md")
+def test_clockwise_bearings_dispute_no_tag_that_peers_see(trigger):
+    played(with_a_third_vehicle(trigger)).require_undisputed()
 
 
 @with_control

@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from driftmap.audit.auditor import Auditor
+from driftmap.audit.batch import everything
+from tests.audit.worlds import perfect_answers
 from tests.engines.clustered.fleet.test_calibration import converged
 from tests.open_bugs import open_bug, with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, cruise, go
@@ -85,10 +87,31 @@ def test_the_audit_allows_for_two_placings(seed, bend, false_by_m):
 def test_but_not_where_there_is_only_one():
     told = played(partly_surveyed(1, 0.04, 0))
     assert "inflates" in converged(told.table, 2.0).detail
-    solution = (auditor := Auditor(told.table.logs.get)).solution(told.snapshot)
-    poses, ids = told.snapshot.poses, solution.variables.poses(0, told.snapshot.poses.ids)
-    local = replace(poses, frames=["robot:0:0"] * len(ids), means=solution.means(ids, ids[0]))
-    assert auditor.examine(replace(told.snapshot, poses=local)).unclaimed
+    assert is_a_local_frame_faulted(told.table.logs, told.snapshot)
+
+
+def is_a_local_frame_faulted(logs, snapshot):
+    solution = (auditor := Auditor(logs.get)).solution(snapshot)
+    ids = solution.variables.poses(0, snapshot.poses.ids)
+    local = replace(snapshot.poses, frames=["robot:0:0"] * len(ids), means=solution.means(ids, ids[0]))
+    return bool(auditor.examine(replace(snapshot, poses=local)).unclaimed)
+
+
+@pytest.mark.parametrize(
+    ("dim", "sigmas_m"),
+    [
+        pytest.param(3, {0: 0.005, 1: 0.005, 2: 0.005, 23: [UNMEASURED] * 2 + [0.005]}, id="a far height"),
+        pytest.param(2, {0: 0.01, 1: 0.01, 23: 1.0}, id="a far, rough point"),
+        pytest.param(2, dict.fromkeys([0, 6, 12, 18, 23], 0.6), id="rough points"),
+    ],
+)
+def test_nor_where_whole_surveys_place_the_map(dim, sigmas_m):
+    mine = Mine(1, 150, dim, bend=0.02).hang_tags(6)
+    mine.drive(0, [cruise(50, 3)], hz=3, prior=False)
+    for tag, sigma_m in sigmas_m.items():
+        mine.survey(tag, np.min(sigma_m))["sigma"] = np.broadcast_to(sigma_m, dim).tolist()
+    logs = mine.logs()
+    assert is_a_local_frame_faulted(logs, *perfect_answers(logs.get, everything(logs.get, logs), [0]))
 
 
 @with_control

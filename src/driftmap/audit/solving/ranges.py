@@ -23,6 +23,7 @@ _STARTS, _SAMPLE = 6, 400  # For each coordinate of the move; and of a part's ra
 _APART_M = 0.5
 _TIE, _HOPELESS = 50.0, 1e4  # In χ²: after a solve, and before one.
 _VALLEY_SIGMAS = 3.0  # Surveyed tags that may be a placing apart within so many have more than one.
+_LOPSIDED = 3.0  # A partial survey's loosest sigma, over its sharpest.
 _MOST_WORK = 300_000  # Solves from other sides, times their variables.
 
 
@@ -117,16 +118,18 @@ def parts_of(problem: Problem) -> Iterator[Part]:
 
 
 def is_partial(roots: Floats) -> Bools:
-    """Which surveys give no point, as one of plan or height alone."""
-    return np.asarray(np.linalg.svd(roots, compute_uv=False)[:, -1] < 1 / _APART_M)
+    """Which surveys give no point, as one of plan or height alone. One that is rough all round gives one."""
+    weights = np.linalg.svd(roots, compute_uv=False)
+    return np.asarray(weights[:, -1] < np.minimum(1 / _APART_M, weights[:, 0] / _LOPSIDED))
 
 
 def _partly_surveyed(problem: Problem) -> Iterator[Part]:
-    """If all its poses are rigid with each other, and only surveys tie them to the mine."""
+    """If all its poses are rigid with each other, and nothing ties them to the mine but for such surveys."""
     for surveys in (f for f in problem.factors if f.kind is Kind.SURVEY and is_partial(f.root).any()):
-        rest = Skeleton.of(replace(problem, factors=[f for f in problem.factors if f is not surveys]))
+        points = surveys.where(~is_partial(surveys.root))
+        rest = Skeleton.of(replace(problem, factors=[points if f is surveys else f for f in problem.factors]))
         if set(rest.clusters(problem.group.dim)[1:].tolist()) == {1}:
-            own = np.union1d(np.arange(1, rest.first_landmark), rest.sights[:, 1])
+            own = np.union1d(np.arange(1, rest.first_landmark), rest.sights[rest.sights[:, 0] != MINE, 1])
             if len(seen := surveys.where(np.isin(surveys.b, own))) >= problem.group.dim:
                 yield Part(problem, own, seen)
 
