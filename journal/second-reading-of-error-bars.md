@@ -3,7 +3,7 @@
 A model that did not write the changes read them. It took every row that was closed as not there, undecidable, wrongly judged or only cautious, and every changed test, judge and promise of error bars and verdicts.
 It read the differences from 5695e51d, and not only the authors' lists. Where it was cheap, it spoiled an answer on purpose or drew fresh seeds.
 
-It found one place where the audit had been eased, one regression, and four rows that were closed too early.
+It found one place where the audit had been eased, one where the fault search had been, and one regression. All three are put right. Several rows stay open in part.
 
 ## The audit
 
@@ -13,7 +13,7 @@ It found one place where the audit had been eased, one regression, and four rows
 | A local frame passes where partial surveys allow two placings | We moved a perfect answer into a local frame, in maps that are firmly placed. It **passed** with three sharp surveys and one far height, with two sharp ones and a rough one, and with five of 0.6 m. The old rule faults all three, and robots answer in the mine's frame there. Any one rough survey had switched the allowance on | **Agreed after a change.** It now holds only if whole surveys don't place the map, and a survey that is rough all round counts as whole (`test_nor_where_whole_surveys_place_the_map`). Its 0.167 m is still the robot's own figure, and not derived anew |
 | A cover passes if an exchange of two surveys ties | The audit solves the exchange itself. Seed 101 passes at twice its width, and fails at five times | Agreed. Seed 104 passes at five times its width in a local frame, but also without this allowance, so that is an older gap |
 | The joint test goes by the answer's frames (*map*) | It has the same tags in one χ², and a test shows that it catches 0.5 m in either frame | Agreed |
-| Mounts of the camera and the odometry are unknowns | We widened perfect answers in steps until the audit failed them, with and without those unknowns. In 81 sound fleets and 27 with long wheels, it failed them at the same step. Of 26 with a biased gyro, two failed sooner, and none later | Agreed. Nine of the 81 sound fleets pass at 1.25 times, with or without the mounts, so the older unknowns often fit noise |
+| Mounts of the camera and the odometry are unknowns | We widened perfect answers in steps until the audit failed them, with and without those unknowns. In 91 sound fleets and 30 with long wheels, it failed them at the same step. Of 30 with a biased gyro, two failed sooner, and none later | Agreed. Nine of the 91 sound fleets pass at 1.25 times, with or without the mounts, so the older unknowns often fit noise |
 | The odometry's mount has a sigma of 0.01 for 0.03, chosen after "inflated" verdicts | In 16 askew drives, it allows less width in 14, and at most 8% more. The truth is within 2.3 sigma of what it allows | Agreed |
 | Two hinges and tilts are rigid | A local frame is now a fault there, as the interface says. Three tests asserted the old rule, and the case without tilts is kept | Agreed: stricter |
 | Staleness counts only owners that measure, and no settling is timed across a stop | The first drops only draws of zero. The second turns "held" into "not checked", and never "broken" | Agreed: stricter |
@@ -23,13 +23,13 @@ It found one place where the audit had been eased, one regression, and four rows
 
 | row | what was read or run | verdict |
 | --- | --- | --- |
-| *bias* | 24 fresh drives beside the oracle. The 16 that it shows by under 4.42 sigma are within the status's bound. Of the other eight, seven are covered. **Seed 7105, which it shows by 5.7 sigma, was 10.5 sigma off,** and the status bounded nothing. At 5695e51d it was 1.6 sigma off | Agreed for what the oracle misses. BIASVERDICT |
+| *bias* | 24 fresh drives beside the oracle. The 16 that it shows by under 4.42 sigma are within the status's bound. Of the other eight, seven are covered. **Seed 7105, which it shows by 5.7 sigma, was 10.5 sigma off,** and the status bounded nothing. At 5695e51d it was 1.6 sigma off | Agreed for what the oracle misses. The mount's unknowns had cost that drive its fit, which is now mended and tested. Then 64 drives, 60 of them new, had 22 over the oracle's gate, and two of those are missed, as at 5695e51d: 7204 (4.44, and 7 sigma off) and 7218 (4.52, and 10 off, with no bound in the status). So **a sliver stays open,** with a marked test |
 | *three* | Without the one prior, all the claims pass. The protection levels that we printed are finite, 0.4 to 1.5 m, so the test asserts something | Agreed |
 | *axis* | Two surveys conflict and the robot covers those. The tag that is 1,500 sigma off has a second false survey, which nothing checks | Agreed for that miss. But three tags have their bare surveys as means, up to 20 m from the batch along an axis with a sigma of 105 m. The audit fails that, as it did before, and the new test doesn't look. That part is **a known issue, and no limit** |
 | *drawings* | We read the limits' two rows, and did not run their tests | Agreed on that reading |
 | a camera's roll on a straight drive | The test builds two mines whose logs are equal to 10⁻⁹ | Agreed. A roll that only surveys show is 11 sigma off, which is no limit and stays open |
 | a lag that a narrow view hides | The oracle misses three of five, by its author's figures. The test holds the status's bound and the poses | Agreed for those three. The row is open for the other two, which have a marked test |
-| *real*: coverage under 95% | Four logs are within a point of the oracle, or above it. On `kth_r3_00` wifi the robots hold 67% and the oracle 83 to 88%, for no known reason. The test's floor of 60% was set after seeing that | Agreed for four. **Not agreed** for that log, since the oracle doesn't miss it too |
+| *real*: coverage under 95% | Four logs are within a point of the oracle, or above it. On `kth_r3_00` wifi the robots hold 67% and the oracle 83 to 88%, for no known reason. The test's floor of 60% was set after seeing that | Agreed for four. **Not agreed** for that log, since the oracle doesn't miss it too. Each log is now held to about the oracle's share, and that one is marked as open |
 
 ## Only cautious, and not there
 
@@ -46,7 +46,7 @@ It found one place where the audit had been eased, one regression, and four rows
 
 | row | what was read or run | verdict |
 | --- | --- | --- |
-| *size* | Its thresholds of 4.5% and 2% could have left a gap just below them, so we tried that, on fresh seeds. In the plane at +4.3, −4.3, −3 and −6%, 12 fleets were within 7.5 mm and 0.76 mrad. In space at −1.9%, two were within 1.1 mm | Agreed that it is more than a threshold: the path stays raw, which removes the cause. But **the row is open** at 10% in space (13 mm, 1.8 mrad), and a scale that both sensors share is still summed |
+| *size* | Its thresholds of 4.5% and 2% could have left a gap just below them, so we tried that, on fresh seeds. In the plane at +4.3, −4.3, −3 and −6%, 12 fleets were within 7.5 mm and 0.76 mrad. In space at −1.9 and −6%, four were within 1.1 mm | Agreed that it is more than a threshold: the path stays raw, which removes the cause. But **the row is open** at 10% in space (13 mm, 1.8 mrad), and a scale that both sensors share is still summed |
 | *survey*, *tie*, *nudge* | Their author reports a move that leaves a tag 50 sigma off, and a drive that is 1,523 sigma off | Fixed in part, and **open** for those |
 | an askew camera | Its author reports fleets in space that settle 26 mm from the batch, and 6 sigma for a mount that goes unseen | Fixed in part, and **open** for those |
 
@@ -61,4 +61,12 @@ It found one place where the audit had been eased, one regression, and four rows
 ## The budget's line for joined sums
 
 It failed for growing from 205 to 345 bytes a minute, and its author then let it grow, and raised it from 450 to 600. But it grows because each sum lists every visit, which the same table marks as an open bug four times.
-A flooded rate that follows the hours is what that test is for. BUDGETVERDICT
+A flooded rate that follows the hours is what that test is for.
+
+We did not agree, and asked for an open mark. But its late figure is 100 to 370 by chance, so a strict mark would fail at random. The line is back at 450, and says that its leave to grow ends with the open mark of the ranges.
+Agreed after that change. The growth is part of that open bug.
+
+## The fault search, just after a log has come back
+
+Once a moving robot reported an earlier pose, schedule 6379 failed, and the search was changed to owe a peer's newest pose only 6 s after that peer had got its log back. The exception was narrow, and the asked robot could not know of the refill.
+But the interface promises the newest pose whenever a robot is settled, and the old release gave it. So the old judge was not wrong, and the new one was not as strict. **Not agreed,** and its author took the exception out again.
