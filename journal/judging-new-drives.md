@@ -33,3 +33,16 @@ The final judge was run on the engine of release 0.6.0. It still fails every sch
 
 It passes 7506 there, which is the limit. `tests/virtual/test_new_drives_search.py` takes the fix for the backup's end out again, and the search sees that. It also has a peer that lacks the second drive without saying why.
 My first version of that test took out only the rule on inherited evidence, and passed: the standby alone hides the loss for 30 s, and in that schedule the rename came sooner.
+
+## Where the search stands
+
+The aim was 200 fresh schedules of each kind with no violation, and it is missed. Each batch was run after the failures of the one before had been dealt with.
+
+| aim | from seed | schedules | failed | how |
+| --- | --- | --- | --- | --- |
+| `new-drives` | 41000 | 120 | 3 | two bugs and the judge, all mended |
+| | 42000 | 134 | 4 | two bugs and the judge, mended, and one `protection_m` |
+| | 43000 | 100 | 2 | 43080 and 43084, [not traced](leads.md) |
+| `used-ids` | 31000 and 31100 | 120 | 3 | a bug and the judge, mended, and one `protection_m` |
+| | 33000 | 150 | 3 | the judge twice, and one `protection_m` |
+| | 34000 | 135 | 4 | [one open bug](bugs/bug-term-names-the-wrong-twin.md), and 34035, 34041 and 34070, not traced |
