@@ -18,7 +18,10 @@ from driftmap.engines.clustered.answers.separation.slack import (
     faded,
     slackened,
 )
+from driftmap.gaussian.calibration import LAG
+from driftmap.gaussian.ragged import batches
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.structure.joining import IN_VIEW_M
 
 GATE = 6.5**2  # Of a stretch's pull. A window has thousands of stretches.
 _ROUNDS = 12  # Of loosening, for one blame.
@@ -33,19 +36,22 @@ class Blame(NamedTuple):
     fit: Fit
     is_loose: Bools  # By pose.
     length: int  # In poses.
+    is_local: bool = False  # It is too unlikely to doubt more than its loose poses.
 
 
 def blames(graph: Graph, judged: Hypothesis, fit: Fit, errors: Floats, is_untested: bool) -> list[Blame]:
     """Those that error bars must cover, given the verdicts, their fit, and the robot's known `errors`.
 
-    Where the path `is_untested`, nothing else covers what those errors do to the map.
+    Where the path `is_untested`, nothing else covers what a late camera does to the map.
     """
     (seqs, _, tags), runs = graph.columns(CAMERA), _runs(graph, CAMERA, judged.blamed)
     steps, found, count = _rejected_steps(graph, judged.out), list[Blame](), len(graph.ids)
     if errors.any() and _pulls_too_hard(fit):  # A short slip may have passed for those errors.
         found += [x for x in _of_wheels(graph, judged, steps, fit) if 2 * x.length < count]
         fit = fitted(graph, judged := judged._replace(errors=errors), fit.nodes)
-        found += [Blame(STEPS, judged, fit, np.ones(count, dtype=np.bool_), count)] * is_untested
+        found += [Blame(STEPS, judged, fit, np.ones(count, dtype=np.bool_), count)] * bool(
+            is_untested and errors[LAG]
+        )
     is_suspect = len(np.unique(tags[np.isin(seqs, runs)])) > 1  # One tag alone may well have moved.
     witnesses = _last_looks(graph, judged, fit.nodes)
     if is_suspect or len(steps) or not _is_quiet(fit):
@@ -53,6 +59,10 @@ def blames(graph: Graph, judged: Hypothesis, fit: Fit, errors: Floats, is_untest
         witnesses = np.union1d(witnesses, runs)
     if len(witnesses):
         found += _of_wheels(graph, judged.hearing(witnesses), steps, fit)
+    if len(np.setdiff1d(runs, witnesses)):  # But if it moved while in view, the poses there may have instead.
+        ways_m = np.bincount(graph.steps.b, np.linalg.norm(graph.steps.values[:, : graph.group.dim], axis=1))
+        slips = _of_wheels(graph, judged.hearing(runs), steps, fit)
+        found += [x._replace(is_local=True) for x in slips if ways_m[x.is_loose].sum() < IN_VIEW_M]
     return [x for x in found if x.is_loose.any()]
 
 
@@ -119,7 +129,10 @@ def _blame(graph: Graph, sensor: int, whole: Hypothesis, fit: Fit, hypothesis: H
 
 
 def _rejected_steps(graph: Graph, out: Ints) -> Ints:
-    """But for each run that stands out from the steps beside it, whose own values bear the verdict out."""
+    """But for each run that stands out from the steps beside it, whose own values bear the verdict out.
+
+    A run that no tag or pair of fixes spans is left out too. The judge's conflict covers that.
+    """
     steps, is_out = graph.steps, np.isin(graph.steps.seqs, out)
     if is_out.all():
         return steps.seqs
@@ -128,7 +141,20 @@ def _rejected_steps(graph: Graph, out: Ints) -> Ints:
     beside = moves[kept.take(runs + np.arange(-_BESIDE, _BESIDE)[:, None], mode="clip")]
     usual = np.maximum(np.ptp(beside, axis=0), _LEAP / np.einsum("nii->ni", steps.roots[rejected]))
     blends = (np.abs(moves[rejected] - beside.mean(axis=0)) < _LEAP * usual).all(axis=1)
-    return steps.seqs[rejected[np.isin(runs, runs[blends])]]
+    is_spanned = _spanned(graph)[steps.b[rejected]]
+    return steps.seqs[rejected[np.isin(runs, runs[blends]) & np.isin(runs, runs[is_spanned])]]
+
+
+def _spanned(graph: Graph) -> Bools:
+    """By pose: whether one tag is seen, or a fix is given, both before its step and after."""
+    (_, places, tags), fixes, out = (
+        graph.columns(CAMERA),
+        graph.columns(FIXES)[1],
+        np.zeros(len(graph.ids), bool),
+    )
+    for own in *(places[some] for some in batches(tags)), fixes:
+        out[own.min(initial=len(out)) + 1 : own.max(initial=0) + 1] = True
+    return out
 
 
 def _runs(graph: Graph, sensor: int, out: Ints) -> Ints:

@@ -43,6 +43,7 @@ class Rival(NamedTuple):
     poses: Floats
     gains: Floats
     spreads: Floats
+    only: Bools | None = None  # If it is local: the poses that it covers. It then covers no tag.
 
 
 class Finding(NamedTuple):
@@ -66,8 +67,13 @@ class Finding(NamedTuple):
             shape = Shape(at[ends], at[tags, : graph.group.dim], is_anchored, information)
             return Rival(shape, at[poses], gains.astype(np.float32), spreads)
 
-        own, others = rival(judged, nodes), (rival(x.hypothesis, x.fit.nodes) for x in blames)
-        rivals = [x._replace(spreads=positive(x.spreads - own.spreads)) for x in others]
+        own, rivals = rival(judged, nodes), []
+        for blame in blames:
+            other, only = (
+                rival(blame.hypothesis, blame.fit.nodes),
+                blame.is_loose[poses] if blame.is_local else None,
+            )
+            rivals.append(other._replace(spreads=positive(other.spreads - own.spreads), only=only))
         return cls(graph.ids[poses], graph.tags[near], own.shape, rivals)
 
 
@@ -138,7 +144,7 @@ class Placed:
         gap, tags = picks @ self._move - offset, slice(len(ends) * group.dof, None)
         self.strain = float(gap @ rest @ gap + self._move @ own @ self._move)  # The χ² of joining the two.
         # What the joint covariance of its tags needs besides.
-        self.of_tags = (np.outer(gap, gap) / COVERED + excess)[tags, tags]
+        self.of_tags = (np.outer(gap, gap) / COVERED + excess)[tags, tags] * (rival.only is None)
 
     def of_poses(self, rows: Ints, means: Floats) -> Floats:
         """What the covariances of its poses in those rows need besides, if they are believed to be there."""
@@ -148,6 +154,8 @@ class Placed:
         gaps, axes = _gaps(group, means, poses)[..., None], group.along_frame_axes(poses)
         spreads = self._scale * own.spreads[rows] + gains @ self._excess @ gains.mT
         need = gaps @ gaps.mT / COVERED + axes @ spreads @ axes.mT
+        if own.only is not None:
+            need *= own.only[rows, None, None]
         return widening.widened(need, widening.pose_turns(need, group.dim) + _ASKEW_RAD**2, 1.0, group.dim)
 
 

@@ -112,9 +112,13 @@ class Separation:
         ends, joint_of = finding.ids[[0, -1]], self._joint()
         assert joint_of
         frames = [*map(self._frame_of, ends.tolist())]
-        for frame in sorted(set(filter(None, frames))):
-            has_end = np.array([x == frame for x in frames])
-            has_tag = self._belief.holds_in(finding.tags, frame)
+        held = {
+            frame: self._belief.holds_in(finding.tags, frame) for frame in sorted(set(filter(None, frames)))
+        }
+        # A hinge between the two frames is left out, since they may turn far about it.
+        is_single = np.sum([*held.values()], axis=0) == 1
+        for frame, holds in held.items():
+            has_end, has_tag = np.array([x == frame for x in frames]), holds & is_single
             points, poses, joint = joint_of(finding.tags[has_tag].tolist(), ends[has_end].tolist())
             joint = np.roll(joint, -points.size, axis=(0, 1))
             yield Believed(frame, has_end, has_tag, poses, points, joint, self._belief.noise_scale)
