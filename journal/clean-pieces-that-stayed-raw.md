@@ -8,12 +8,13 @@ reproduced one of eight. With the right cuts 15 stayed raw. The terms were also 
 
 | cause | stretches | what was wrong | now |
 | --- | --- | --- | --- |
-| Tags that leave the view just after a cut, or come just before it | 13 | A piece is summed without its [barely seen tags](barely-seen-tags.md), but only if those had under 8 sightings in all. Two tags on opposite walls have twice that, and a tag with 9 or 10 can fail too | It leaves out the tags with up to 8 sightings, or else the least seen if that has up to 16, and up to 24 in all |
+| Tags that leave the view just after a cut, or come just before it | 13 | A piece is summed without its [barely seen tags](barely-seen-tags.md), but only if those had under 8 sightings in all. Two tags on opposite walls have twice that, and a tag with 9 or 10 can fail too | They still stay raw: see below |
 | A false clash | 2, one of them only against the disk's sums | See below | A clash is tested again at the other table's layout |
 | The term is not faithful enough | 1 | not traced | It still stays raw |
 | not reproduced | 11 | They may need the fleet's sums, which the screening uses | |
 
-Of the 16, one now stays raw as a whole, and one keeps a few poses at each end raw. A first version that allowed 8 sightings of a tag and 16 in all left seven.
+`more-barely-seen-tags.patch` leaves out the tags with up to 8 sightings, or else the least seen if that has up to 16, and up to 24 in all. Of the 16, one then stayed raw as a whole, and one kept a few poses at each end raw.
+A first version that allowed 8 sightings of a tag and 16 in all left seven. **The patch was undone:** with it, `test_a_dead_end_is_not_turned_where_the_one_meets_the_other` has a tag 4.5 mm from the batch solution, where it allows 2. Why was not traced.
 
 ## The false clash
 
@@ -30,4 +31,4 @@ If the tags are in the same places, which is what is tested, that is the right p
 
 **Not done.** The long shift was not run again, so the gain in records is inferred. Closures that are too strong for a term made another 180 records, and fall by half each hour.
 
-**Tests.** `test_false_clashes.py` has the two tables, and `test_barely_seen_tags.py` the two tags.
+**Tests.** `test_false_clashes.py` has the two tables, and the patch has a test of the two tags.

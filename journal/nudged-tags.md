@@ -34,7 +34,8 @@ Those scored 23 to 68, but no test tried a cut with under three looks on a side.
 The bend is how far the map would move if all of that tag's looks were of the other place. It is covered like any rival, and took a peer's pose in seed 300008 from 6.1 sigma to 2.9. No mean changes, and no conflict is listed.
 
 In 40 fresh fleets, 26 moves had a χ² over 49, and six of those missed. In three, the moved tag's own lone looks had passed for noise of up to 4.9 times the variance, which widened the cover's gate too.
-It now goes by the fit of all the evidence. Of the three that are left, one has a χ² of 57, one a pose at 6.2 sigma, and in one a calibration explains the looks away (320020, 320039 and 320008).
+Going by the fit of all the evidence there (`gate-by-the-whole-fit.patch`) mended those three, and was undone. In the sound scenario `straight` it took the gate's scale from 3.19 to 1, covered a sound surveyed tag
+as if it had moved, and made error bars 1.24 times too wide, which the audit fails. So 320001 misses, as it does in release 0.6.0. Of the other three, one has a χ² of 57, one a pose at 6.2 sigma, and in one a calibration explains the looks away (320020, 320039 and 320008).
 Moves with a χ² under 49 are mostly missed, and leave the tag 20 to 45 sigma off.
 
 **Not built:** keeping every look at a surveyed tag raw. That would grow with the hours.

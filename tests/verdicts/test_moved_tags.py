@@ -75,7 +75,6 @@ SELDOM_SEEN = {
     310046: "a piece has one look of the old place",
     310013: "the later looks differ from a sum",
     310032: "one look is rejected, and another leans its way",
-    320001: "its lone looks pass for noise",
 }
 
 
@@ -101,8 +100,8 @@ def test_and_one_that_a_sum_hides(robot):
     played(mine := seldom_seen(300008), robot).require_covered(6, tags=mine.tags_at(np.inf))
 
 
-@open_bug(MISSED, "a calibration explains the looks away, or no one test has enough of them")
-@pytest.mark.parametrize("seed", [320008, 320020])
+@open_bug(MISSED, "the looks pass for noise or for a calibration, or no one test has enough of them")
+@pytest.mark.parametrize("seed", [320001, 320008, 320020])
 def test_and_one_that_still_goes_unseen(seed):
     played(mine := seldom_seen(seed)).require_covered(6, tags=mine.tags_at(np.inf))
 
