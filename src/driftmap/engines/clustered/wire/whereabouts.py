@@ -4,8 +4,8 @@ The pose is stated in a frame that the map has: an earlier pose of that robot, o
 tags span. It may follow the places of some tags in that frame, by gains. A turn counts as the arc that it
 makes at `LEVER_M`, since a milliradian is promised where a centimetre is.
 
-Later path moves the last poses of a path, and may reach a holder without the next word. So a word is of a
-*steady* pose, which is too far back for that. Only at a stop is it of the last pose, with a steady one too.
+Later path moves the last poses of a path, and may reach a holder without the next word. So a word of the
+last pose has a *steady* one too, which is too far back for that. A large fleet on the way sends only that.
 """
 
 from collections.abc import Iterable
@@ -88,6 +88,7 @@ class Whereabouts(NamedTuple):
     seen: Numbers = ()  # The seq of each tag's last sighting, which says which of two places is meant.
     finer: int = 0  # How often the gains' step is halved.
     steady: "Whereabouts | None" = None  # For holders of later path. It goes only with an `offset`.
+    next_seq: int = 0  # Where that later path begins. At a stop it is 0, since the state says that.
 
     @property
     def taken_s(self) -> float:
@@ -124,10 +125,12 @@ class Whereabouts(NamedTuple):
             gaps(self.tags[: len(self.seen)]).tolist(),
             [] if self.pin is None else [self.pose - self.pin],
         )
+        ahead = [self.next_seq - seq] if self.next_seq else []
         body: list[_Field] = [
-            ([len(back) + 2 * bool(self.steady), int(UP in self.tags), self.finer], 0),
+            ([len(back) + 2 * bool(self.steady) + 4 * len(ahead), int(UP in self.tags), self.finer], 0),
             ([len(tags)], _COUNT),
             (back, _BACK),
+            (ahead, _AGO),
             ([tag - base.tag[0] for tag in tags[:1]], base.tag[1]),
             (tags[1:], _GAP),
             ([seq - seen for seen in self.seen], _AGO),
@@ -152,14 +155,15 @@ class Whereabouts(NamedTuple):
         if not (dof := 3 * thirds):
             return said
         (flags, ups, finer), (count,) = take(3, 0), take(1, _COUNT)
-        has_steady, pins = divmod(flags, 2)
-        back, first = take(pins, _BACK), [base.tag[0] + tag for tag in take(min(count, 1), base.tag[1])]
+        back, has_steady, ahead = take(flags & 1, _BACK), flags & 2, take(flags >> 2, _AGO)
+        first = [base.tag[0] + tag for tag in take(min(count, 1), base.tag[1])]
         steps = *first, *take(count - 1, _GAP)
         said = said._replace(
             pin=pose - back[0] if back else None,
             tags=(*accumulate(steps), *[UP] * ups),
             seen=tuple(seq - ago for ago in take(count, _AGO)),
             finer=finer,
+            next_seq=seq + ahead[0] if ahead else 0,
             offset=take(dof, _OFFSET),
             sizes=tuple(map(add, take(dof, _SIZE), _USUAL_SIZES[dof])),
             skews=take(dof * (dof - 1) // 2, _SKEW),
