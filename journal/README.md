@@ -50,6 +50,15 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Closures that were not agreed in time](letters-in-time.md)
 - [Ten thousand closures among six robots](throngs.md)
 
+## A long shift
+
+- [The budget: counting what grows](budget.md)
+- [One record of hearsay for each absent robot](hearsay.md)
+- [What long accounts cost, and the format that would end their growth](long-accounts.md)
+- [Being behind makes no further work](being-behind.md)
+- [Clean pieces that stayed raw](clean-pieces-that-stayed-raw.md)
+- [Where the time goes after the stop](where-the-time-goes.md)
+
 ## Lost disks, clocks and upgrades
 
 - [When one peer knows more of a robot than the rest](minorities.md)
@@ -73,6 +82,11 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 
 ## False measurements
 
+- [One cover for any sensor that disagrees with the others](one-cover.md)
+- [A camera's mount is an unknown of the calibration](camera-mounts.md)
+- [Ground that a wrong tag size strains](strained-ground.md)
+- [Tags that have moved a little](nudged-tags.md)
+- [A row of doubtful steps is one rival](rivals-in-a-row.md)
 - [The calibration is a rival to every fault](calibration-as-a-rival.md)
 - [Judging closures: growth with exact tests, against GNC](outlier-judging.md)
 - [One cost decides between rival explanations](one-cost.md)
@@ -171,6 +185,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 
 ## Checking, and the code itself
 
+- [The known losses and wrong answers of 0.6.0, row by row](known-bugs-of-0.6.md), with the second readings of the [losses](second-reading-of-losses.md) and the [error bars](second-reading-of-error-bars.md)
+- [Judging schedules with new drives](judging-new-drives.md)
 - [Grouping the engine's modules by job](layout.md)
 - [The audit's batch solve](audit-batch.md)
 - [An audit of 25 million measurements](audit-scale.md)

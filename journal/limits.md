@@ -42,7 +42,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a sharp closure near the end of a dead robot's shorter telling, or the rest of the longer one, stays out; so does one near the end of an old disk | a term or a long piece has a few numbers for each tag, and its lost measurements hundreds. `test_two_worlds_leave_survivors_the_same_map_...` builds two logs, with sensors three times as rough as usual, whose noise differs from one draw's by under two sigmas in all. They put every tag within 0.1 mm, and need the peer's pose over 2 mrad apart. [Where no answer would feel that](short-logs.md), nothing is lost. The status lists the rest as `left_out`, and says `stalled` if it had used it. Letting path go before closures only moved the loss to the other robot (`test_among_rough_sensors_one_gives_way...`, and schedule 9920025 in `test_lost_for_good.py`) |
 | a milder one is used, and so is raw path that is tied there, but a robot that could feel the error can't say "settled" | `test_a_closure_stays_out_only_where_two_worlds_...` builds such logs for an old disk, and `test_a_milder_one_is_used_...` for two lives. They need the peer over 2 mrad apart. For a tie, `test_there_two_worlds_give_the_tags_one_shape_...` needs the map 3 cm apart. Each is under six sigmas from one draw in all, over hundreds of numbers. A robot that took its log's part out of a kept term would know half to three quarters of the move, and could be bolder by that much, but never sure. The status has [`unsure_ties`](bugs/bug-bolder-guard-passes-a-milliradian.md) |
 | a wiped robot lacks a closure's force while the peer and the keeper are away | both paths hang from the same tags, so the two forces of a closure cancel in its term. `test_a_wiped_robot_is_given_the_same_map_...` turns five closures by 0.8 sigma either way. The maps agree to 0.1 mm, and the pose must differ by over 3 mrad. For any neighbour to serve, every robot would need every force: five minutes apart are 50,000 closures or about 500 kB, and a link carries 300 in time. The robot says `stalled`, and [counts them](keepers-of-ends.md) (`test_absent_keepers.py`, and schedule 8500049). [Lost notes alone](bugs/bug-forces-lost-with-notes.md) cost none |
-| closures that release 0.2 agreed with a robot that is gone leave once new path passes their tags | that release kept only their forces. Give the gone robot's closures a tenth of their sigmas, or 1.4 times, with residuals that make the same forces. Every pose and tag of the old map is then the same to 0.1 mm, and after 45 m more the maps must differ by over 2 cm (`test_two_worlds_leave_the_same_pulls_...`). Without them the map is within 1 cm of its evidence's batch |
+| a gone robot's own closures that release 0.2 agreed leave once new path passes their tags | that release kept only their forces. Give the gone robot's closures a tenth of their sigmas, or 1.4 times, with residuals that make the same forces. Every pose and tag of the old map is then the same to 0.1 mm, and after 45 m more the maps must differ by over 2 cm (`test_two_worlds_leave_the_same_pulls_...`). Without them the map is within 1 cm of its evidence's batch |
 | a robot that lost its notes *before* its upgrade can't know of an absent peer's closure in an old sum | such a sum names no peer. Let the closure name this robot, or a third one with the same path: every sum and this robot's log are the same. It says `stalled`, and counts `unmet_old_peers`, until it has met every robot that made terms in the earlier release; for good, if one is dead. The force comes back when the peer does (`test_one_that_had_lost_them_before_...`) |
 | a robot that holds nothing but a `start` gives no pose | that measurement is the same in the plane and in space, where a pose has three numbers or seven. The status has no `dimension` |
 | a squeezed tunnel buckles either way | the batch problem has two optima |
