@@ -81,6 +81,14 @@ Two in five of the last were too slow to be judged. All three rows are from befo
 - A doubt in a robot's last word had always been round, so nobody had noticed that it was read in the pose's tangent, or that it never shrank.
 - The cover held a method of the answers that hold it. That cycle doubled a robot's memory until the next full collection.
 
+## What the whole suite then found
+
+- A spin beside one tag can pass for that tag's move, with all else quiet: 4.7 and 5.3 sigma. A change of pace did not tell the two apart, since a vehicle may stand while its wheels keep theirs. So if the steps' blame is under 10 m long, its own poses cover it, and no tag does.
+- Where a verdict had cut the map in two at a hinge, the rival was joined to both sides at a wrong angle, and tags before the fault were 9 times too wide. Such a hinge is left out of the separator.
+  The part that was cut off was still twice too wide. I blamed the doubt of its origin's heading, and publishing only its bends did not help. The rival's fit was still swinging about the hinge after its last iteration, and so was 1.5 m out of shape. Such a fit now ends with damped steps.
+  On the way I found that a window's fixes held a rival in place even in a local frame, and took that out.
+- The rival of the known errors covered an askew camera a second time, at over four times the sigma. Only a lag gets it now, since nothing else covers what that does to the map.
+
 ## Cost
 
 A sound log that can be summed is never searched. In `underfold` with 12 robots for two minutes, none of 174 solves had a window, and looking for one took 0.09 ms a solve.

@@ -25,7 +25,7 @@ from driftmap.model.arrays import Floats, Ints
 
 DAMPING = 1e-7  # The information on what nothing measures.
 _ROUNDING = 1e-13  # Of each diagonal entry. With that much more, rounding leaves every pivot.
-_ITERATIONS, _MOST_TURN_RAD, _SETTLED = 12, 0.3, 0.003
+_ITERATIONS, _STEADIED, _MOST_TURN_RAD, _SETTLED = 12, 4, 0.3, 0.003
 # Sightings whose median χ² is so many times its due are noisier than they state, if they are so many.
 _AS_STATED, _FEWEST, _NOISIEST = 1.3, 30, 64.0
 
@@ -75,7 +75,9 @@ def fitted(graph: Graph, hypothesis: Hypothesis, nodes: Floats, *, moves: bool =
     group = graph.group
     damping = _damping(graph, hypothesis)
     damping[: group.dof] = 1.0
-    for _ in range(_ITERATIONS if moves else 1):
+    for iteration in range(_ITERATIONS + _STEADIED if moves else 1):
+        if iteration == _ITERATIONS:  # It swings about a loose joint, and each swing strains what is stiff.
+            damping[: len(nodes) * group.dof] = 1.0
         jacobian, residual, for_poses = _linearised(graph, hypothesis, nodes)
         solve = _solver(jacobian, damping)
         step = -solve(jacobian.T @ residual)

@@ -35,6 +35,18 @@ class Shape(NamedTuple):
     is_anchored: bool  # That frame is the mine's.
     information: Floats
 
+    def information_in(self, group: Group, frame: PoseKey) -> Floats:
+        """In a local frame, its fixes and surveys say nothing of where it is as a whole."""
+        if frame == MINE or not self.is_anchored:
+            return self.information
+        ends, middle = self.ends.copy(), self.ends[0, : group.dim]
+        ends[:, : group.dim] -= middle
+        motions = np.vstack([*group.adjoint(group.inverse(ends)), *group.generators(self.points - middle)])
+        forces = self.information @ motions
+        return self.information - forces @ regular.solve(
+            motions.T @ forces + DAMPING * np.eye(group.dof), forces.T
+        )
+
 
 class Rival(NamedTuple):
     """A blame's fit. By pose, it has how that follows the separator, and what its covariance has more."""
@@ -119,7 +131,9 @@ class Believed(NamedTuple):
         """
         root = regular.cholesky(self.covariance + _EXACT * np.eye(len(self.covariance)))
         own = self.placing(group, judged)[1].T @ root
-        shares, modes = np.linalg.eigh(own.T @ _marginal(judged.information, self.is_held) @ own)
+        shares, modes = np.linalg.eigh(
+            own.T @ _marginal(judged.information_in(group, self.frame), self.is_held) @ own
+        )
         duals = regular.inverse(root).T @ modes
         return np.asarray(duals * (1 - shares / _OWN_SHARE).clip(0, 1) @ duals.T)
 
@@ -129,7 +143,8 @@ class Placed:
 
     def __init__(self, group: Group, rival: Rival, believed: Believed, rest: Floats) -> None:
         self._group, self._rival, self._scale = group, rival, believed.noise_scale**2
-        (ends, points, _, own), is_held = rival.shape, believed.is_held
+        (ends, points, *_), is_held = rival.shape, believed.is_held
+        own = rival.shape.information_in(group, believed.frame)
         self._origin, axes = believed.placing(group, rival.shape)
         ends = group.compose(self._origin, ends[believed.has_end])
         points = group.from_local(self._origin, points[believed.has_tag])
