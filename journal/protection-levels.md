@@ -38,7 +38,7 @@ A [later check](check-of-changed-judges.md) found three other causes than that r
 
 The audit can't know which steps an owner doubts, so the evidence lists them as `doubtful`. That list excuses nothing.
 
-## Small levels
+## Small levels: still open
 
 A fault that just passes puts a gate's χ² on the other measurements. If their information is off by a share ε, a position then moves otherwise by up to ε √gate of its *own sigma*, however small the true move is.
 Over 17,407 levels in 66 schedules (the six that had failed, and 60 fresh ones), those under a sigma were off by 0.0001 sigma at the median, 0.009 at the 99th percentile and 0.2 at worst.
@@ -61,7 +61,7 @@ I set the robot's move under each anchor beside the batch's, in six failing sche
 | schedules | robot without its margin, batch | cause | state |
 | --- | --- | --- | --- |
 | 60311, 80154 (`second-lives`), 9102842 | 1.5, 2.9 mm; 1.5, 3.5; 35, 24 | An old disk leaves out the poses that its lost measurements would move, but looked for them only back to the last raw step or pin. Poses before that had up to 1.8 times the batch's sigma | **fixed**. These were the only ones that were too small by over 1 mm |
-| 80130 (`second-lives`) | 4.4, 2.7 mm | A closure joins the pose asked about to one five steps from a peer's prior. It is a force, and so has no stiffness in the belief. The batch without such closures gives 4.4 too | [**fixed**](bugs/bug-level-a-little-low.md) |
+| 80130 (`second-lives`) | 4.4, 2.7 mm | A closure joins the pose asked about to one five steps from a peer's prior. It is a force, and so has no stiffness in the belief. The batch without such closures gives 4.4 too | open |
 | 9102761, 9400011 | 11.8, 6.1 mm; 1.0, 0.07 | The tags' joint sigmas are up to 0.6% from the batch's, either way, however fine the rounding. What is left is that a term is linearised once, at its own fit | **fixed**, as below |
 
 A level is about five sigmas times a correlation, so the last two leave it unknown by up to a tenth of a sigma. They have been seen over a millimetre only on the cautious side, but nothing makes that so.
@@ -88,7 +88,7 @@ In space that rule kept sound path raw. Pieces with bends of 1.1e-5 and 4.4e-5 g
 So in space a bend under 1e-4 is now left alone. That figure only lies between those cases and the 5.4e-4 of 9102761, whose new tree is refused too (1.2, for 0.7): that seed passes because its piece stays raw.
 Choosing the tree by `is_faithful`'s own measure would mend the kind, and has not been tried.
 
-Seed 80130 stayed open then, at 5.5 mm where 5.0 is allowed. We thought that a closure's stiffness would need the gains of the peer's pose, but [its id is enough](bugs/bug-level-a-little-low.md).
+Seed 80130 is still open, at 5.5 mm where 5.0 is allowed. A closure's stiffness would need the gains of the peer's pose, which no robot but that peer has.
 Seed 9930011 seems to be of that kind, and errs on the unsafe side: 1.8 mm, where the batch has 3.9. Two closures are forces within four steps of its pose, and only one prior's move is far off.
 It passes with the old trees, and I have not shown that this is by timing alone.
 

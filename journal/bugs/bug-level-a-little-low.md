@@ -1,5 +1,8 @@
 # A small `protection_m` was a little too low, or too high
 
+**Open.** The fix below is `../levels-that-feel-forces.patch`, and was undone. It broke two frozen schedules, both in queries that are in the frame of one of the robot's own poses:
+7730027 got 1.6 mm for the batch's 0.11, and 13001064 got 0.05 mm for 0.16. Why was not traced. That frame's origin is the place to look first.
+
 **Found** by the fault search, once a level could be only 0.1 mm under the audit's.
 
 **How it showed.** A nearby tag had a level of 6.83 mm where the batch has 7.34, and in schedule 80130 one had 5.7 for 2.7.
@@ -13,7 +16,7 @@ But a closure that is a force has no stiffness in the belief, so the level knew 
 | promote each closure that could pass on 0.3 mm | It mends both cases. But it promoted about 860 more closures in the main job, which stay raw for good, and broke 15 tests |
 | add a bound, for any closure near a peer's prior | Not built. A bound can't mend a level that is too high. And a pose may be near a prior in metres but far from it in steps, where by estimate the bound is 1.5 mm and the truth nil |
 | the gap from the peer's pin, and from a rigid fit of the tags | None of 220 drawn pairs was off. But 80130 has dozens of closures, and gave 15 mm for 4.9. We take it that a fault bends the tags, which a rigid fit mistakes for a gap |
-| **the gap from the pins' strains alone, by their own conditionals** | Chosen. None of the 60 is off, and 80130 passes |
+| **the gap from the pins' strains alone, by their own conditionals** | The patch. None of the 60 is off, and 80130 passes |
 
 **Fix.** `answers/stiffening.py` states each nearby closure's gap, and `gaussian/protection.py` takes off what its stiffness would. It is a signed estimate, inside the margin of 1.2 that the level already had.
 The peer's pose is taken to follow its nearest pin as a pose on this robot's path would, over as many steps. For that both ends must know both poses' ids. So an ask now has its owner's, and the other end keeps it in a field that was unused there.

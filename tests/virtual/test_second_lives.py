@@ -6,6 +6,7 @@ from driftmap.engines.clustered.sums import delivery, keeping
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.virtual.aims import second_lives
 from driftmap.virtual.trial import case_for
+from tests.open_bugs import open_violation
 from tests.virtual.test_search import cases_in, require_no_violation
 
 CASES = {case.world.seed: case for case in cases_in("found_cases.json", "second_lives.json")}
@@ -106,6 +107,11 @@ def test_a_first_lifes_closures_outlast_their_sum(monkeypatch):
     assert not annulled  # The sum is sound, though the term that is subtracted has tags with two tracks.
 
 
-@pytest.mark.parametrize("seed", [80130, 82100])
+BESIDE_A_CLOSURE = open_violation(
+    "protection", r"robot \d gives .* a protection_m of 0\.00", "a closure's term has no stiffness"
+)
+
+
+@pytest.mark.parametrize("seed", [pytest.param(80130, marks=BESIDE_A_CLOSURE), 82100])
 def test_a_small_protection_in_a_nearby_query_is_not_overstated(seed):
     require_no_violation(second_lives(seed))
