@@ -59,7 +59,7 @@ and its usual cost was 43 ms a robot-second where the first had 35. With so litt
 | cost | how it showed | now |
 | --- | --- | --- |
 | Its owner tested it against every version of every sum there, and against every other flooded term | 10.2 s of the 161 s of the second row, against 2.2 s with enough cores | In mid-shift it is tested when a sum gains a tag or doubles. The rest waits for the stop, and each belief makes its own tests meanwhile |
-| Its withdrawal may come before its sum. Holders then keep it as a relic, and flood that in turns of 2 s, which slow robots all overrun | 13,320 withdrawn relics on the disk | In mid-shift a turn is a minute. The first begins at once: after a wait of a minute, or even of 10 s, a neighbour lacked a dead robot's path for longer than `test_holes.py` allows. The figures here are with that minute. Flooding only at rest would leave a newcomer without a dead robot's path for hours |
+| Its withdrawal may come before its sum. Holders then keep it as a relic, and flood that in turns of 2 s, which slow robots all overrun | 13,320 withdrawn relics on the disk | In mid-shift a turn is a minute. The first begins at once: after a wait of a minute, or even of 10 s, a neighbour lacked a dead robot's path for longer than `test_holes.py` allows. The figures here are with that minute. Only withdrawn terms wait that long. When raw records did too, three steps of a dead robot came after a peer's standby had ended, and left its map (schedule 217 of `test_minorities.py`). Flooding only at rest would leave a newcomer without a dead robot's path for hours |
 | Each withdrawn relic stayed, since its span is a checksum | the same | Withdrawals merge, as those of terms do, so an owner has at most one more than it has live relics |
 | While any such relic was held, every step chose all the evidence again | 6 s a step on that disk, and 0.09 s without | Mended apart from this: a step now chooses only among the evidence of the robots concerned, in 0.5 s with 50 such relics |
 
