@@ -34,6 +34,11 @@ The final judge was run on the engine of release 0.6.0. It still fails every sch
 It passes 7506 there, which is the limit. `tests/virtual/test_new_drives_search.py` takes the fix for the backup's end out again, and the search sees that. It also has a peer that lacks the second drive without saying why.
 My first version of that test took out only the rule on inherited evidence, and passed: the standby alone hides the loss for 30 s, and in that schedule the rename came sooner.
 
+The test of the silent peer first ran 7519 as drawn, and later found no violation, though the rule was the same. The schedule no longer reached the state, for two reasons.
+The peers settled at about 63.2 s and the rename came at 63.8 s, between the judge's looks at 63 and 65 s. I took that for the whole cause, but a look at 63.5 s found nothing either: robot 0 had stopped acknowledging at seq 452, and the peers held the first drive up to 485, so they lacked no seq.
+Now the test cuts robot 0 off for 8 s after the swap, holds the rename off, and runs until a peer says "settled". It asserts that the peer holds less than robot 0 has acknowledged, and has the judge look at that one state twice.
+The peer passes while it counts an outcast, and must fail at once when it counts none. With a judge that gives the excuse to every robot, the test fails.
+
 ## Where the search stands
 
 The aim was 200 fresh schedules of each kind with no violation, and it is missed. Each batch was run after the failures of the one before had been dealt with.

@@ -3,11 +3,13 @@
 import numpy as np
 import pytest
 
+from driftmap.audit.evidence import lasts_of
 from driftmap.engines.clustered.belief.used_before import UsedBefore
 from driftmap.engines.clustered.evidence.lineages import Lineage
 from driftmap.engines.clustered.wire.packed_rows import NO_ROWS
 from driftmap.virtual.aims import new_drives
 from driftmap.virtual.new_drives import MixUp
+from driftmap.virtual.schedule import Episode
 from driftmap.virtual.trial import Trial
 
 
@@ -20,8 +22,24 @@ def test_a_settled_peer_may_lack_a_drive_that_it_has_dropped():
 
 
 def test_but_not_unless_it_says_so(monkeypatch):
-    monkeypatch.setattr(MixUp, "knows_of_both", lambda self, robot: False)
-    assert 'says "settled", but it lacks robot 0\'s' in violation_of(7519).detail
+    monkeypatch.setattr(MixUp, "_rename", lambda self: None)  # It would race with the peers' settling.
+    case = new_drives(7519)
+    swap_s = case.world.twists.new_drive.at_s
+    alone = Episode("isolate", (0, 1, 2, 3), swap_s - 0.1, swap_s + 8, 0)  # So its new drive is long.
+    fleet = (trial := Trial(case, "clustered", [alone])).fleet
+    fleet.run_until(fleet.source.duration_s)
+    while not fleet.status(1).settled:
+        fleet.run_until(fleet.now_s + 0.25)
+        assert trial._is_mixed_up(), "the peer must settle while the id names two drives"
+    assert lasts_of(fleet.engine(1).evidence())[0] < fleet.hosts[0].feed.acknowledged
+    assert trial._mix_up.knows_of_both(1)
+    trial._look()  # It raises at a violation.
+
+    monkeypatch.setattr(MixUp, "knows_of_both", lambda self, robot: robot != 1)
+    fleet.at(silent_s := fleet.now_s, trial._look)
+    violation = trial.run().violation
+    assert (violation.check, violation.at_s) == ("mixed", silent_s)
+    assert 'robot 1 says "settled", but it lacks robot 0\'s' in violation.detail
 
 
 @pytest.mark.parametrize("seed", [42111, pytest.param(7700, marks=pytest.mark.long)])
