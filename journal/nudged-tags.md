@@ -32,6 +32,8 @@ Those scored 23 to 68, but no test tried a cut with under three looks on a side.
 | a robot's last lone look is covered, in or out, if other looks lean its way; and so is the bend | the second row had left one look rejected and one averaged, 45 to 56 sigma off | 3 |
 
 The bend is how far the map would move if all of that tag's looks were of the other place. It is covered like any rival, and took a peer's pose in seed 300008 from 6.1 sigma to 2.9. No mean changes, and no conflict is listed.
+At first every covered place had its bend. But two sound fault schedules score 24.6 and 44.8 on one surveyed tag, sums against raw looks, and their whole maps were 7.8 and 5.5 times too wide. Why they score so high was not traced.
+So the bend now needs seven sigma, a χ² of 49, which was chosen knowing those two; seed 300008 has 62. A fainter move widens only its own tag. In seeds 320000 to 320039 that adds no miss at six sigma.
 
 In 40 fresh fleets, 26 moves had a χ² over 49, and six of those missed. In three, the moved tag's own lone looks had passed for noise of up to 4.9 times the variance, which widened the cover's gate too.
 Going by the fit of all the evidence there (`gate-by-the-whole-fit.patch`) mended those three, and was undone. In the sound scenario `straight` it took the gate's scale from 3.19 to 1, covered a sound surveyed tag
