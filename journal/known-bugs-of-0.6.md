@@ -19,7 +19,7 @@ Ways 2 to 5 need a checker who did not write them. Both checkers were models: **
 | forces, after lost notes | 1 | | | [bug](bugs/bug-forces-lost-with-notes.md) |
 | deep cuts | 1 | | | [recutting](recutting.md) |
 | rivals | 1 | | one drawn fleet now stalls, and says so. MRCLAM gives up, as before | [rivals](rivals-in-a-row.md) |
-| pose | 1 | | see its story for large fleets | [bug](bugs/bug-path-outruns-its-report.md) |
+| pose | 1 | | **open, new:** with over 32 robots in reach, a lost robot's pose is right but not its newest | [bug](bugs/bug-path-outruns-its-report.md) |
 | guard | 1, and 4 for the judge | L, after a change | | [bug](bugs/bug-bolder-guard-passes-a-milliradian.md) |
 | newcomer, doubt, mixed, sharp, forces after a wipe | 3 | L | | [limits](limits.md) |
 | rejected, and schedule 9920025 | 5 | L, who refused way 3 | | [limits](limits.md) |
@@ -41,7 +41,7 @@ Ways 2 to 5 need a checker who did not write them. Both checkers were models: **
 | survey | 1 in part | | **open:** 6 of 26 fresh visible moves, by up to 50 sigma | [nudges](nudged-tags.md) |
 | nudge | 1 | | 3 of 28 moves are undisputed, all within 3 sigma | the same |
 | level | | | **open:** its fix broke two frozen schedules, and was undone | [bug](bugs/bug-level-a-little-low.md) |
-| hang, repeat, spins, late | 1 | | **open:** a lag that a narrow view nearly shows, in 2 of 16 drives | [one cover](one-cover.md) |
+| hang, repeat, spins, late | 1 | | **open:** a lag that a narrow view nearly shows, in 2 of 16 drives. One of the two detectors that the cover was to replace is still needed | [one cover](one-cover.md) |
 | clockwise | 1, and 5 for its disputes | E, after a change | | the same |
 | real | 1, and 3 on four logs | E | **open:** one log holds 67%, and the oracle 83% | [mounts](camera-mounts.md) |
 | bias | 3 | E | **open:** 2 of 22 drives that the oracle sees | [limits](limits.md) |
@@ -69,17 +69,16 @@ Ways 2 to 5 need a checker who did not write them. Both checkers were models: **
 
 ## Met on the way, and open
 
-All but the last also fail in 0.6.0, or were not tried there.
+These also fail in 0.6.0, or were not tried there.
 
 - [Three tellings of one path](bugs/bug-three-tellings.md) lose 330 measurements.
 - [A term names the wrong twin](bugs/bug-term-names-the-wrong-twin.md), and leaves maps 55 mm off.
 - Drawn fleets 8200006 and 9410070 are 322 and 14 sigma off.
 - 2 of 100 fresh schedules of `new-drives` fail, and 4 of 135 of `used-ids` ([leads](leads.md)). Of 307 plain schedules, over three commits, one failed, for a protection level.
-- The one cover also acts on askew cameras that the calibration covers already, and has made error bars three times as wide as the audit allows.
 
 ## What went wrong in landing them
 
-Each fix passed the tests near it, and together they broke 20 others, which only the whole suite showed. It takes 350 minutes of CPU, and needed 50 minutes on cores that were shared. Three changes were undone for it
+Each fix passed the tests near it, and together they broke about 25 others, which only the whole suite showed. It takes 350 minutes of CPU, and needed 50 minutes on cores that were shared. Three changes were undone for it
 (`levels-that-feel-forces.patch`, `more-barely-seen-tags.patch` and `gate-by-the-whole-fit.patch`). Any change to verdicts, calibration or what is summed should run all of `tests/engines/clustered/fleet` before it lands.
 
 The second readers found three judges that had been eased by accident, and refused one more on purpose. Each of the four looked narrow to its author.
