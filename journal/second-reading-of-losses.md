@@ -70,3 +70,8 @@ No line was removed from the history checker, or from the tests of the robot and
 
 Besides the two known issues above, the authors name three losses or wrong answers that are not closed. Fewer than eight measurements of a renamed drive count twice if they are posted to its old id.
 Three tellings of one path can lose 330 measurements (`test_three_tellings.py`). Seven of 67 half-heard folders of release 0.5.0 lose a closure or a piece of path.
+
+## Later changes, read by another model
+
+- `test_but_not_unless_it_says_so` now sets up the state that its schedule had stopped reaching. Agreed, by reading: it asserts that state, and demands both the pass and the violation, where it had demanded only the second. The judge is unchanged.
+- Two expected lists in `test_being_behind.py` changed with the first holder's turn, and seed 320001 became a marked case when its fix was undone. Both tests are new in this release, and **nobody but the author of those two changes has read them.**
