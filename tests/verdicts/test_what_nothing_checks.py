@@ -13,7 +13,7 @@ from driftmap.outliers.selection import select
 from driftmap.robot.queries import NearbyQuery
 from tests.engines.clustered.fleet.table import Table, logs_in
 from tests.formats.test_trust import NOISE, steps
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import with_control
 from tests.outliers import worlds
 from tests.outliers.stories import belief_of
 from tests.outliers.test_silent_losses import assert_protected
@@ -21,7 +21,7 @@ from tests.verdicts.mines import Camera, Mine, cruise
 from tests.verdicts.told import MISSED, played, worst_sigmas
 
 
-@open_bug_with_control("the level is too low", "a closure that is a force has no stiffness")
+@with_control
 def test_a_closure_beside_a_peers_prior_counts_in_the_protection_level(trigger):
     mine = Mine(0, 30).hang_tags(6)
     mine.drive(0, [cruise(20, 1)], Camera(reach_m=12))

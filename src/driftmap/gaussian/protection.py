@@ -6,6 +6,10 @@ just passes (Baarda's minimal detectable bias). The level is the longest move th
 
 An axis is *unchecked* if a fault of a kilometre or a radian would pass along it. Rounding in r is a fixed
 share of that fault's χ², however sharp the claim, whereas no bound on r itself suits every claim.
+
+A closure that is a force is not in Σ. With h its gap and Λ its stiffness, it takes from the move of any
+coordinates z the part Cov(z, h) · (Λ⁻¹ + Cov(h, h))⁻¹ · δh. That rests on a guess at the peer's path,
+so it may raise a level by a little, and never lowers one.
 """
 
 from collections.abc import Callable
@@ -15,13 +19,16 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
+from driftmap.gaussian import regular
+from driftmap.gaussian.factor import PoseKey
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import spans, starts_of
 from driftmap.gaussian.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
 
-# The batch's level differs either way, by the closures that are forces and by rounding in the sums.
+# The batch's level differs either way, by what is guessed of peers' paths and by rounding in the sums.
 MARGIN = 1.2
+_MOST_RAISED_M = 8e-4  # By closures that are forces. They have been seen to pass on 0.6 mm.
 _GROSS_M, _GROSS_RAD = 1e3, 1.0
 _LEAST_REDUNDANCY = 1e-14  # All that is left of 1 − P in double precision.
 _AMPLE_REDUNDANCY = 1e-3  # With more, a gross fault passes only because the claim says next to nothing.
@@ -33,6 +40,19 @@ class _Faults(NamedTuple):
 
     forces: csr_array  # Jᵀ f as a row, for the fault that just passes, or else for a gross one.
     is_unchecked: Bools
+
+
+class Gaps(NamedTuple):
+    """Of some closures that are forces. Each is what the strains of some pins make it, plus noise."""
+
+    by_pin: dict[PoseKey, Floats]  # (gaps, dof) for each. See `Conditionals.strains`.
+    across: Floats  # The covariance of some coordinates with that noise.
+    noise: Floats
+    stiffness: Floats
+
+    def seen_through(self, slope: Floats) -> "Gaps":
+        """For other coordinates, which are that slope times these."""
+        return self._replace(across=slope @ self.across)
 
 
 class Protection:
@@ -47,18 +67,28 @@ class Protection:
         firsts = starts_of(problem.claim_rows[claims])[:-1]
         self._jacobian = solution.whitened(claims)[0][spans(firsts, self._rows)]
 
-    def of(self, slots: Ints, slope: Floats, noise_scale: float) -> Callable[[Floats], Floats]:
+    def of(
+        self, slots: Ints, slope: Floats, noise_scale: float, closures: tuple[Gaps, csr_array] | None = None
+    ) -> Callable[[Floats], Floats]:
         """For some coordinates, which are `slope` times those slots.
 
+        The gaps of `closures` come with their pins' strains, as rows over all the slots.
         The result takes positions, as (count, dim, coordinates) weights, to their levels in metres.
         """
         if not len(self._rows):
             return lambda positions: np.zeros(len(positions))
 
         def levels_m(positions: Floats) -> Floats:
-            rows = csr_array(positions.reshape(-1, len(slope)) @ slope)
+            rows = csr_array((weights := positions.reshape(-1, len(slope))) @ slope)
             shape = rows.shape[0], self._jacobian.shape[1]
             rows = csr_array((rows.data, slots[rows.indices], rows.indptr), shape=shape)
+            plain_m = levels_of(rows, positions)
+            if not closures:
+                return plain_m
+            held_m = levels_of(self._held_by(*closures, rows, weights), positions)
+            return np.clip(held_m, plain_m, plain_m + _MOST_RAISED_M)
+
+        def levels_of(rows: csr_array, positions: Floats) -> Floats:
             forces, is_unchecked = self._faults
             moves = self._sigma.between(forces, rows).reshape(*is_unchecked.shape, *positions.shape[:2])
             is_free = np.linalg.norm(moves[is_unchecked], axis=2).max(axis=0, initial=0.0) > _UNMOVED_M
@@ -66,6 +96,13 @@ class Protection:
             return np.where(is_free, np.inf, MARGIN * noise_scale * _longest(moves))
 
         return levels_m
+
+    def _held_by(self, gaps: Gaps, strains: csr_array, rows: csr_array, weights: Floats) -> csr_array:
+        by_pins = np.hstack([*gaps.by_pin.values()])
+        across = self._sigma.between(rows, strains) @ by_pins.T + weights @ gaps.across
+        spread = by_pins @ self._sigma.between(strains, strains) @ by_pins.T + gaps.noise
+        forces = regular.solve(np.eye(len(spread)) + gaps.stiffness @ spread, gaps.stiffness @ by_pins)
+        return rows - csr_array(across @ forces) @ strains
 
     @cached_property
     def _faults(self) -> _Faults:

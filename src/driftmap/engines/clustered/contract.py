@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -151,6 +151,15 @@ class Believed(Standing, Protocol):
         """By robot, the life that it last said it was in. One in a new life may have lost its notes."""
 
 
+class Springs(NamedTuple):
+    """By closure that is a force on the robot's own path."""
+
+    poses: Ints
+    peers: Ints
+    peer_poses: Ints
+    stiffness: Floats
+
+
 class Forces(Protocol):
     """The messages, with η alone, that closures in the evidence send to the robot's own poses."""
 
@@ -159,3 +168,6 @@ class Forces(Protocol):
 
     def stiffness(self, first: int, last: int) -> tuple[Ints, Floats]:
         """The same for the Λ by which those forces fall as a pose gives way. No term states it."""
+
+    def springs(self, first: int, last: int) -> Springs:
+        """Each of the robot's own closures that is felt in that range. It knows no other's far pose."""

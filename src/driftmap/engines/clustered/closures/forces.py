@@ -15,7 +15,7 @@ from driftmap.engines.clustered.closures.ends import (
     numbers_of,
     turns_of,
 )
-from driftmap.engines.clustered.contract import Believed, Standing
+from driftmap.engines.clustered.contract import Believed, Springs, Standing
 from driftmap.gaussian import regular
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -62,6 +62,12 @@ def are_unused(robot: int, evidence: Evidence, rows: Rows) -> Bools:
 def forces_on(group: Group, rows: Rows, pulls: Bools) -> Floats:
     """On each end's own pose, in its tangent, if just those ends pull."""
     return (turns_of(group, rows).mT @ cavities(*numbers_of(rows), pulls)[2])[..., 0]
+
+
+def _stiffness_of(group: Group, rows: Rows) -> Floats:
+    """Of what each end has heard, in its own pose's tangent."""
+    roots = regular.solve(matrices_of(rows, Matrix.HEARD), turns_of(group, rows))
+    return roots.mT @ roots
 
 
 def unsure_shifts(robot: int, rows: Rows, believed: Standing, can_reach: Callable[[int], bool]) -> Floats:
@@ -161,6 +167,11 @@ class EndForces:
     def stiffness(self, first: int, last: int) -> tuple[Ints, Floats]:
         return self._between(first, last)[::2]
 
+    def springs(self, first: int, last: int) -> Springs:
+        rows = self._ends.around(first, last).rows if first <= last else self._ends.blank(0)
+        rows = rows[standing(self._robot, rows, self._believed)[1] & rows["owned"]]
+        return Springs(rows["pose"], rows["peer"], rows["peer_pose"], _stiffness_of(self._group, rows))
+
     def _between(self, first: int, last: int) -> tuple[Ints, Floats, Floats]:
         pages = self._ends.pages.irange(first // PAGE_POSES, last // PAGE_POSES)
         blocks = [
@@ -194,12 +205,10 @@ class EndForces:
         group, rows, pages = self._group, run.rows, (run.pages[0], run.pages[-1])
         pulls, bears = standing(self._robot, rows, self._believed)
         at = np.flatnonzero(bears & (rows["pose"] // _BLOCK_POSES == block))
-        turns = turns_of(group, rows[at])
         poses, which = np.unique(rows["pose"][at], return_inverse=True)
-        totals, stiffness = np.zeros((len(poses), group.dof)), np.zeros((len(poses), *turns.shape[1:]))
+        totals, stiffness = np.zeros((len(poses), group.dof)), np.zeros((len(poses), group.dof, group.dof))
         np.add.at(totals, which, forces_on(group, rows, pulls)[at])
-        roots = regular.solve(matrices_of(rows[at], Matrix.HEARD), turns)
-        np.add.at(stiffness, which, roots.mT @ roots)
+        np.add.at(stiffness, which, _stiffness_of(group, rows[at]))
         bearing = np.column_stack([np.where(rows["owned"], self._robot, rows["peer"]), rows["seq"]])[bears]
         self._solved.rely_on(bearing[:, 0], self._believed)
         self._solved.keep(block, poses, totals, stiffness, bearing)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.contract import Cover, Draft, Forces, Subject, Term
+from driftmap.engines.clustered.contract import Cover, Draft, Forces, Springs, Subject, Term
 from driftmap.engines.clustered.evidence.choosing import is_path
 from driftmap.engines.clustered.evidence.relics import Relics
 from driftmap.engines.clustered.path import Path
@@ -186,6 +186,9 @@ class _Unloaded:
     def stiffness(self, first: int, last: int) -> tuple[Ints, Floats]:
         return self.like.stiffness(0, -1)
 
+    def springs(self, first: int, last: int) -> Springs:
+        return self.like.springs(0, -1)
+
 
 @dataclass
 class WithPulls:
@@ -213,3 +216,6 @@ class WithPulls:
 
     def stiffness(self, first: int, last: int) -> tuple[Ints, Floats]:
         return self.others.stiffness(first, last)
+
+    def springs(self, first: int, last: int) -> Springs:
+        return self.others.springs(first, last)
