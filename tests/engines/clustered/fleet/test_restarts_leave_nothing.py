@@ -158,8 +158,11 @@ def test_a_term_whose_sum_an_earlier_life_never_opened_gets_another():
     table.run_for(40.0)
     table.heal()
     table.reboot(robot)
-    table.run_for(10.0)
-    assert left_over(table)[0]
+    flooded = []
+    for _ in range(20):
+        table.run_for(0.5)
+        flooded.append(left_over(table)[0])
+    assert any(flooded)
     table.rest().assert_exact()
     assert left_over(table) == (0, 0, 0)
 

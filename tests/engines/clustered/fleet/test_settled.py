@@ -60,6 +60,10 @@ def test_a_peer_that_is_catching_up_after_a_start_is_not_done():
     while table.engine(0).progress().reason == "it is hearing what its neighbours hold":
         said.append(table.status(2).settled)
         table.run_for(0.1)
+    # So thin a link can drop for a moment, which ends that stage before robot 0 has shared anything.
+    while table.engine(2).evidence().included[0].max() < len(log) - 1:
+        said.append(table.status(2).settled)
+        table.run_for(0.1)
     assert len(said) > 100 and not any(said[29:])
 
 
