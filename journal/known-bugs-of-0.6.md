@@ -40,7 +40,7 @@ Ways 2 to 5 need a checker who did not write them. Both checkers were models: **
 | size | 1 in part | E | **open:** 13 mm at 10% in 3D | [strain](strained-ground.md) |
 | survey | 1 in part | | **open:** 6 of 26 fresh visible moves, by up to 50 sigma | [nudges](nudged-tags.md) |
 | nudge | 1 | | 3 of 28 moves are undisputed, all within 3 sigma | the same |
-| level | | | **open:** its fix broke two frozen schedules, and was undone | [bug](bugs/bug-level-a-little-low.md) |
+| level | 1 in part | | **open:** a level that is too high, and one that a peer's closure leaves too low | [bug](bugs/bug-level-a-little-low.md) |
 | hang, repeat, spins, late | 1 | | **open:** a lag that a narrow view nearly shows, in 2 of 16 drives. One of the two detectors that the cover was to replace is still needed | [one cover](one-cover.md) |
 | clockwise | 1, and 5 for its disputes | E, after a change | | the same |
 | real | 1, and 3 on four logs | E | **open:** one log holds 67%, and the oracle 83% | [mounts](camera-mounts.md) |
@@ -78,7 +78,7 @@ These also fail in 0.6.0, or were not tried there.
 
 ## What went wrong in landing them
 
-Each fix passed the tests near it, and together they broke about 25 others, which only the whole suite showed. It takes 350 minutes of CPU, and needed 50 minutes on cores that were shared. Three changes were undone for it
+Each fix passed the tests near it, and together they broke about 25 others, which only the whole suite showed. It takes 350 minutes of CPU, and needed 50 minutes on cores that were shared. Three changes were undone for it, one of them in part
 (`levels-that-feel-forces.patch`, `more-barely-seen-tags.patch` and `gate-by-the-whole-fit.patch`). Any change to verdicts, calibration or what is summed should run all of `tests/engines/clustered/fleet` before it lands.
 
 The second readers found three judges that had been eased by accident, and refused one more on purpose. Each of the four looked narrow to its author.

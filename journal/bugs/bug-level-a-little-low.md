@@ -1,7 +1,10 @@
 # A small `protection_m` was a little too low, or too high
 
-**Open.** The fix below is `../levels-that-feel-forces.patch`, and was undone. It broke two frozen schedules, both in queries that are in the frame of one of the robot's own poses:
-7730027 got 1.6 mm for the batch's 0.11, and 13001064 got 0.05 mm for 0.16. Why was not traced. That frame's origin is the place to look first.
+**Open in part.** The whole fix below is `../levels-that-feel-forces.patch`, against the commit that undid it. It broke three frozen schedules, all in queries that are in the frame of one of the robot's own poses:
+7730027 got 1.6 mm for the batch's 0.11, 13001064 got 0.05 mm for 0.16, and 6165 got 1.09 for 1.20. Why was not traced. That frame's origin is the place to look first. With no fix at all, quick schedule 2 got 0.24 mm for 0.39.
+
+So a cautious part of it is in the code. The estimate may only raise a level, and by at most 0.8 mm. That bound was chosen knowing both the worst shortfall that was seen, 0.6 mm, and the audit's slack of 1 mm.
+It uses only the robot's own closures, so asks are unchanged. All four schedules pass, and so does the level of 6.83 mm. A level that is too high stays so, and a peer's closure still counts for nothing. The 60 drawn pairs were not run again.
 
 **Found** by the fault search, once a level could be only 0.1 mm under the audit's.
 
