@@ -74,4 +74,7 @@ Three tellings of one path can lose 330 measurements (`test_three_tellings.py`).
 ## Later changes, read by another model
 
 - `test_but_not_unless_it_says_so` now sets up the state that its schedule had stopped reaching. Agreed, by reading: it asserts that state, and demands both the pass and the violation, where it had demanded only the second. The judge is unchanged.
-- Two expected lists in `test_being_behind.py` changed with the first holder's turn, and seed 320001 became a marked case when its fix was undone. Both tests are new in this release, and **nobody but the author of those two changes has read them.**
+- Two expected lists in `test_being_behind.py` changed with the first holder's turn, and seed 320001 became a marked case when its fix was undone. Agreed, though that seed is an open wrong answer again. The test of two barely seen tags had gone with its fix, and is back as an open bug.
+- `test_a_term_whose_sum_an_earlier_life_never_opened` now looks for its flooded terms throughout its 10 s. Agreed, by reading.
+- The watch in `test_a_peer_that_is_catching_up_after_a_start_is_not_done` goes on until the peer has the whole log. Agreed: it fails on two planted bugs, and only the longer watch catches the second.
+- The bound of 0.8 mm on what closures add to a level was fitted to the audit's slack, so that row stays open.

@@ -1,1 +1,59 @@
 # Where the time goes after the stop
+
+**The question.** 400 robots take about 27 s of the promised 30 to settle. What are they doing meanwhile, and did the fixes of the known bugs change it?
+
+**Method.** `underfold`, seed 82417, with 400 real processes on one otherwise idle machine of 32 cores. The shift was cut to 3 minutes, so that six runs fit into 40; the case's own is 15.
+Release 0.6.0 (5695e51d) and e9d2eb4c ran alternately, both traced. The last dozen fixes of that day came after e9d2eb4c, and were not timed.
+
+    python -m benchmarks.full_size run underfold --seed 82417 --set duration_s=180 --settle 40 --timeline --out DIR
+    python -m benchmarks.full_size timeline DIR
+
+## Every run
+
+The machine was a virtual one, and at times its host kept it waiting.
+
+| run | commit | settled, s | the host kept its cores waiting, s | CPU after the stop, ms a robot | CPU in all, s a robot | memory, median MB | promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.6.0 | 27.3 | 106 | 1,931 | 12.3 | 94 | all held |
+| 2 | e9d2eb4c | 36.0 | 179 | 2,613 | 13.2 | 118 | **4 broken** |
+| 3 | 0.6.0 | 28.3 | 6 | 1,889 | 11.4 | 95 | all held |
+| 4 | e9d2eb4c | 38.5 | 837 | 2,688 | 15.2 | 119 | **4 broken** |
+| 5 | 0.6.0 | 41.6 | 668 | 2,601 | 14.2 | 104 | **4 broken** |
+| 6 | e9d2eb4c | 27.6 | 6 | 1,917 | 11.5 | 120 | all held |
+
+The two quiet runs are alike, so these show no cost in time. They don't rule one out: run 2 was 9 s slower than run 1, and waited only a little more. The tightest cut carries 1 s more.
+**The fixes cost 25 MB a robot,** in every run, and 40 MB on the largest. That was not traced, and the budget test did not see it. Sigmas stayed at 1.050 times the batch's, and no true measurement was rejected.
+
+## The quiet run of e9d2eb4c
+
+It took **27.6 s, where the limit is about 4.5.** That is 0.3 s to flush, 0.5 s of letters, 2.5 s for each robot's last piece and word to cross the tightest link, and 1 s for 400 solves of 32 ms with their answers on 32 cores.
+
+| seconds until a robot | half | 90% | the last | the tail |
+| --- | --- | --- | --- | --- |
+| has shared all its own | 10.1 | 14.4 | 16.5 | 2.1 |
+| begins the step that settles it | 18.7 | 19.6 | 24.3 | 4.7 |
+| says "settled" | 24.6 | 25.6 | 26.1 | 0.5 |
+| has given a right answer | 26.4 | 27.0 | 27.6 | 0.6 |
+
+| until 90% have answered, a robot | s | | its CPU goes on | ms |
+| --- | --- | --- | --- | --- |
+| computes | 1.9 | | steps until it is done | 477 |
+| waits for a core | 16.3 | | steps while it waits for the others | 247 |
+| waits for the disk | 0.2 | | steps that solve | 522 |
+| waits for the radio, for peers or to be asked | 8.7 | | answers | 79 |
+| | | | radio, disk and HTTP | 592 |
+
+Those come from the scheduler's counts for each thread. The last wait is what is left, and is too low where two threads waited at once.
+Sending is no wait of the robot's own: the tightest cut was busy for 16.6 s, where the state that differed needs 0.5.
+
+**Why the last were last.** None had a fault. Of the last five to share everything, two had waited 6 s for an earlier version of a sum, which is what the first of 0.6.0's runs shows in four of five.
+One was agreeing closures, one had yet to share its newest measurements, and one had mostly been done already, and took that back.
+
+## What follows
+
+The machines are busy, and the tail is short. The CPU after the stop fills 32 cores for 24.0 s of the 27.6, so each robot must be given less to do. A host that is a little slower breaks the promise, on either commit.
+Once that is cut, the tightest cut's 16.6 s is next, and nearly all of it is avoidable. A trace of 0.6.0 on another seed (71301, 5 minutes, 27.5 s) had the same shape. There 86 robots at once had taken back their `Done` for an earlier version of a sum,
+and the fleet filed 50,000 records a second.
+
+**Tried before, and misleading.** In virtual time, patches to the radio took a connected stop from 15.7 s to 10. On real processes, with patches to the step and the solve too, it went from 24.9 s to 24.2, though the shift's CPU fell from 58 to 48 ms a robot-second.
+Computing is free in virtual time, so robots are done by second 3 there, and by second 11 on shared cores. Judge any change by this timeline.

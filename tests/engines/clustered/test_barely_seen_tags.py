@@ -2,13 +2,15 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import Subject
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Sighting
 from tests.engines.clustered.drives import drive
-from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import Judge, Owner, with_prior
+from tests.open_bugs import open_bug
 
 SENSORS = pytest.mark.parametrize(
     ("dim", "model"), [(2, "range_bearing"), (2, "position"), (3, "range_bearing")]
@@ -92,3 +94,17 @@ def test_a_short_raw_piece_is_right_with_the_path_after_it_and_without(every):
     owner.records = [x for x in owner.records if x.subject is not Subject.PIECE or x.last <= 48]
     owner.fed = owner.covered()[-1] + 1
     assert Judge([owner]).errors()[1] > 0.99
+
+
+@open_bug(r"assert \(not \[b", "journal/clean-pieces-that-stayed-raw.md")
+def test_nor_do_two_tags_that_leave_together():
+    log = past_a_tag(2, "range_bearing", 700, range(150, 307), range(301, 307), -10.0, sigmas=2.5)
+    across = [
+        replace(m, landmark=901, value=[m.value[0], -m.value[1]])
+        for m in log
+        if getattr(m, "landmark", 0) == 900
+    ]
+    owner = Owner(2, log := renumbered(sorted([*log, *across], key=lambda m: m.t))).feed()
+    assert owner.covered() == list(range(len(log))) and not owner.left_out()
+    assert not owner.bodies() and len(owner.bodies(Subject.CONDITIONAL)) == 1
+    assert Judge([owner]).errors()[0] < 0.001
