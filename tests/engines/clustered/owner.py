@@ -6,7 +6,7 @@ import numpy as np
 
 from driftmap.audit import batch
 from driftmap.engines.clustered import wire
-from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.contract import Springs, Subject
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.gaussian.factor import MINE
 from driftmap.gaussian.symmetric import unpacked
@@ -39,6 +39,10 @@ class Loads:
 
     def stiffness(self, first, last):
         return self.poses[:0], np.empty((0, *self.forces.shape[1:] * 2))
+
+    def springs(self, first, last):
+        poses, stiffness = self.stiffness(first, last)
+        return Springs(poses, poses, poses, stiffness)
 
 
 def numbered(log):
