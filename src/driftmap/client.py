@@ -166,16 +166,19 @@ class RobotClient:
     def close(self) -> None:
         self._connection.close()
 
-    def post(self, measurements: Iterable[Measurement | Mapping[str, object]]) -> int:
+    def post(self, measurements: Iterable[Measurement | Mapping[str, object]], *, pause: bool = False) -> int:
         """Stores measurements, and returns the last `seq` on the robot's disk (-1 if there is none).
 
         A long stream goes in several requests, so after an error those up to `acknowledged` are stored.
+        `pause` says that no more follow for now, so that the robot shares them all at once.
         """
         rest = iter(measurements)
         while True:
             batch = list(map(encodable, islice(rest, POST_MEASUREMENTS)))
-            reply = self._call("POST", "/v1/measurements", msgspec.json.encode(batch, enc_hook=_plain))
-            if len(batch) < POST_MEASUREMENTS:
+            is_last = len(batch) < POST_MEASUREMENTS
+            target = "/v1/measurements?pause=true" if pause and is_last else "/v1/measurements"
+            reply = self._call("POST", target, msgspec.json.encode(batch, enc_hook=_plain))
+            if is_last:
                 return msgspec.json.decode(reply, type=answers.Acknowledgement).acknowledged
 
     def measurements(self, first_seq: int = 0) -> Iterator[Measurement]:
@@ -272,9 +275,15 @@ class RobotClient:
     def status(self) -> Status:
         return self._get(Status, "/v1/status", {})
 
-    def pulse(self, after: str | None = None, wait_s: float | None = None) -> answers.Pulse:
-        """With `after`, it waits until `belief_version` differs from that, or for `wait_s` (30 s)."""
-        return self._get(answers.Pulse, "/v1/pulse", {"after": after, "wait": wait_s})
+    def pulse(
+        self, after: str | None = None, wait_s: float | None = None, *, settled: bool = False
+    ) -> answers.Pulse:
+        """It waits until `belief_version` differs from `after` and, if asked, the robot has `settled`.
+
+        After `wait_s` (30 s) it answers all the same.
+        """
+        asked = {"after": after, "wait": wait_s, "settled": "true" if settled else None}
+        return self._get(answers.Pulse, "/v1/pulse", asked)
 
     def get(self, path: str, parameters: Mapping[str, object] | None = None) -> bytes:
         """Any call's answer as it came. Parameters that are None are left out."""
@@ -340,7 +349,7 @@ def _held_s(target: str) -> float:
     """How long a robot may hold its reply: a pulse waits for a change, and a peer's poses come by radio."""
     parts = urlsplit(target)
     given = dict(parse_qsl(parts.query))
-    if parts.path == "/v1/pulse" and "after" in given:
+    if parts.path == "/v1/pulse" and given.keys() & {"after", "settled"}:
         with suppress(ValueError):  # The robot says what is wrong with it.
             return float(given.get("wait", 30.0))
     return _LONGEST_HOLD_S if parts.path == "/v1/poses" and "robot" in given else 0.0

@@ -49,6 +49,16 @@ def test_a_pulse_waits_for_a_change_or_for_its_time(robot):
     assert robot.client.pulse("another", 3600).newest_pose == 1
 
 
+def test_a_pulse_waits_until_the_robot_has_settled(robot):
+    robot.hold.touch()
+    robot.client.post([prior()], pause=True)
+    assert not robot.client.pulse(wait_s=0.3, settled=True).settled
+    with RobotClient(robot.url) as waiter, ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(waiter.pulse, wait_s=3600, settled=True)
+        robot.hold.unlink()
+        assert waiting.result(timeout=60).settled
+
+
 @pytest.mark.parametrize("asked", ["pulse?wait=-1", "pulse?wait=nan", "poses?from=-1", "poses?to=then"])
 def test_bad_parameters_are_refused(robot, asked):
     with pytest.raises(RobotError) as refusal:

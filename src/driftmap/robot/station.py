@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import msgspec
 
-from driftmap.model.answers import Pulse, Status
+from driftmap.model.answers import Status
 from driftmap.model.measurements import Measurement
 from driftmap.robot.errors import Refusal
 from driftmap.robot.front import STEP_GAP_S, Front
@@ -22,9 +22,9 @@ class RelayFront(Front):
         self._note_question()
         return super().status(now_s, wall_s)
 
-    def pulse(self, wall_s: float) -> Pulse:
+    def says_settled(self) -> bool:
         self._note_question()
-        return super().pulse(wall_s)
+        return super().says_settled()
 
     def _note_question(self) -> None:
         self._is_asked |= self._progress.state == "catching_up" or self._has_news

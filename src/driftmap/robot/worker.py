@@ -111,7 +111,8 @@ class Worker:
         self._nap_until_s = math.inf
         self._queries_until_s = self._smallest_until_s = -math.inf
         self._failure: Exception | None = None
-        self._stepped, self._stirred = asyncio.Event(), asyncio.Event()
+        self._stepped = asyncio.Event()
+        self._watched: dict[asyncio.Future[None], Callable[[], bool]] = {}
         self.busy_s = {"step": 0.0, "query": 0.0}
         self.jobs = {"step": 0, "query": 0}
 
@@ -155,21 +156,26 @@ class Worker:
         if self._failure is not None:
             raise Refusal(503, RESTARTING)
 
-    async def next_event(self) -> None:
-        """Returns once the front may have news."""
-        await self._stirred.wait()
+    async def until(self, holds: Callable[[], bool]) -> None:
+        """Returns once that is true of the front. To test it at each nudge is cheaper than to wake a task."""
+        while not holds():
+            self._watched[has_held := self._loop.create_future()] = holds
+            try:
+                await has_held
+            finally:
+                del self._watched[has_held]
 
-    async def next_change(self) -> None:
+    async def until_or_failure(self, holds: Callable[[], bool]) -> None:
         """The same, but it refuses once this life has failed."""
-        if self._failure is None:
-            await self.next_event()
+        await self.until(lambda: self._failure is not None or holds())
         if self._failure is not None:
             raise Refusal(503, RESTARTING)
 
     def nudge(self) -> None:
         """Call it when the front may have news."""
-        self._stirred.set()
-        self._stirred.clear()
+        for has_held, holds in self._watched.items():
+            if not has_held.done() and holds():
+                has_held.set_result(None)
         if self._front.handover_s < self._nap_until_s:
             self._wake()
 

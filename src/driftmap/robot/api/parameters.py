@@ -62,6 +62,10 @@ def _items(text: str) -> list[str]:
     return text.split(",") if text else []
 
 
+class PostParameters(Parameters):
+    pause: Annotated[bool, Meta(description="No more follow for now, so share them all at once.")] = False
+
+
 class MeasurementsParameters(Parameters):
     from_: Annotated[Id, Meta(description="The first seq.")] = msgspec.field(name="from", default=0)
     limit: Annotated[Id, Meta(description="The most measurements to return.")] = 1000
@@ -94,6 +98,7 @@ class PosesParameters(Parameters):
 
 class PulseParameters(Parameters):
     after: Annotated[str, Meta(description="Answer once belief_version differs from this.")] = ""
+    settled: Annotated[bool, Meta(description="Answer once the robot has settled.")] = False
     wait: Annotated[float, Meta(ge=0, le=MAX_WAIT_S, description="Or else after so many seconds.")] = 30.0
 
 

@@ -25,7 +25,12 @@ class Route(NamedTuple):
 _NONE = parameters.Parameters
 ROUTES = (
     Route(
-        "POST", "/v1/measurements", Calls.post_measurements, _NONE, answers.Acknowledgement, list[Measurement]
+        "POST",
+        "/v1/measurements",
+        Calls.post_measurements,
+        parameters.PostParameters,
+        answers.Acknowledgement,
+        list[Measurement],
     ),
     Route(
         "GET", "/v1/measurements", Calls.measurements, parameters.MeasurementsParameters, list[Measurement]
