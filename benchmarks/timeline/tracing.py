@@ -1,6 +1,7 @@
 """`python -m benchmarks.timeline.tracing FOLDER WORDS...` is `driftmap WORDS...` with traced robots.
 
 Each robot appends to FOLDER/PID.jsonl for as long as FOLDER/on exists.
+From its start it also appends all that its engine sends to FOLDER/PID.tape, for `benchmarks.radios` to replay.
 """
 
 import os
@@ -48,13 +49,14 @@ def _about_step(arguments: tuple[Any, ...], draft: Any) -> dict[str, Any]:
 def _install(folder: Path) -> None:
     from driftmap.engines.clustered.mapper import Mapper
     from driftmap.robot.back import Back
+    from driftmap.robot.front import Front
     from driftmap.robot.syncing import DiskThreads
 
     switch, thread = str(folder / SWITCH), Path("/proc/thread-self")
 
     @cache
-    def file_of(pid: int) -> BinaryIO:
-        return (folder / f"{pid}.jsonl").open("ab", buffering=0)
+    def file_of(pid: int, suffix: str = "jsonl") -> BinaryIO:
+        return (folder / f"{pid}.{suffix}").open("ab", buffering=0)
 
     def traced(kind: str, inner: Callable[..., Any], about: Callable[..., Any] = lambda *_: {}) -> Any:
         def outer(*arguments: Any, **named: Any) -> Any:
@@ -71,8 +73,16 @@ def _install(folder: Path) -> None:
 
     Back._think = traced("step", Back._think, _about_step)
     Back.answer, Mapper._solve = traced("answer", Back.answer), traced("solve", Mapper._solve)
-    run_on_disk = DiskThreads.run
+    run_on_disk, apply = DiskThreads.run, Front.apply
     DiskThreads.run = lambda threads, job: run_on_disk(threads, traced("disk", job))
+
+    def taped(front: Front, outcome: Any, took_s: float = 0.0) -> None:
+        if any(sent := (outcome.records, outcome.increments, outcome.letters)):
+            line = msgspec.json.encode((time.time(), front.robot, *sent))
+            file_of(os.getpid(), "tape").write(line + b"\n")
+        apply(front, outcome, took_s)
+
+    Front.apply = taped
 
 
 def main() -> None:
