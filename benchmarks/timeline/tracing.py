@@ -1,7 +1,7 @@
 """`python -m benchmarks.timeline.tracing FOLDER WORDS...` is `driftmap WORDS...` with traced robots.
 
 Each robot appends to FOLDER/PID.jsonl for as long as FOLDER/on exists.
-From its start it also appends all that its engine sends to FOLDER/PID.tape, for `benchmarks.radios` to replay.
+From its start it also appends what its engine sends to FOLDER/PID.tape, for `benchmarks.radios` to replay.
 """
 
 import os

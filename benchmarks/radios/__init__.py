@@ -1,0 +1,1 @@
+"""The radios alone, on what real engines sent."""
