@@ -71,6 +71,11 @@ class Naps:
         self._measured_s = now_s
         self._expect_measurements()
 
+    def note_pause(self) -> None:
+        """None are to be expected, and the gap until the next is no habit of the client's."""
+        self._measured_s = self.economy_until_s = -math.inf
+        self.post_delay_s = 0.0
+
     def _expect_measurements(self) -> None:
         self.post_delay_s = _WAKES_A_POST * self._late_s
         self.economy_until_s = self._measured_s + self._economy_s + self.post_delay_s
