@@ -93,3 +93,28 @@ def test_a_newcomer_comes_to_use_them_too_and_nothing_is_left_once_the_path_has_
     for disk in (host.disk for host in table.hosts.values()):
         assert not disk.note_keys(NOTE)
         assert not any(record.body for record in disk.archive.live() if record.topic in FORMER_TOPICS)
+
+
+def test_a_holder_stays_done_while_the_missing_path_is_on_its_way(monkeypatch):
+    table = parted()
+    engine, late = table.engine(PARKED), []
+    add_sums, holdings, before = engine.add_sums, engine._mapper._holdings, len(table.records)
+
+    def separators_first(news):
+        late.extend(x for x in news if not (x.sum in holdings.sums and is_separator(holdings.sums[x.sum])))
+        add_sums([x for x in news if x not in late])
+
+    monkeypatch.setattr(engine, "add_sums", separators_first)
+    for robot in OWNERS:
+        table.restart(robot)
+    table.run_for(3.0)  # Their new lives compare their closures with the holder's.
+    for _ in range(24):
+        assert engine.progress().is_done
+        table.run_for(0.5)
+    assert holdings.formers_in_use() and not table.status(PARKED).settled
+    monkeypatch.undo()
+    for news in late:
+        add_sums([news])
+    table.robot(PARKED).front._note_news()
+    table.rest().assert_exact()
+    assert not [x for x in table.records[before:] if x.topic in FORMER_TOPICS]

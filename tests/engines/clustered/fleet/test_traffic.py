@@ -4,6 +4,7 @@ from driftmap.engines.clustered.belief.ground import Ground
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.wire import lineage
 from driftmap.engines.clustered.wire.topics import STATE_TOPIC, topic_of
 from driftmap.geometry import GROUPS
 from driftmap.model.messages import SumNews
@@ -52,3 +53,13 @@ def test_a_robot_that_lacks_a_peers_conditional_is_not_settled(monkeypatch):
     table.run_shift()
     table.run_for(10.0)
     assert [table.status(robot).settled for robot in table.up] == [False, True]
+
+
+def test_only_two_neighbours_are_given_its_last_mark():
+    table = Table(demo(5, **SMALL | {"rates.closures_per_min": 0}, duration_s=25))
+    table.run_shift()
+    before = len(table.letters)
+    table.rest()
+    confided = [x for x in table.letters[before:] if x.channel == lineage.CHANNEL]
+    assert sorted(x.sender for x in confided) == sorted([*table.up] * 2)
+    assert all((said := lineage.Testimony.from_bytes(x.body)).trail and said.mark for x in confided)

@@ -3,9 +3,12 @@
 The archive has only the newest version of a sum, so a former is kept in the notes. What its boundary lacks
 nearly always comes within moments. If no neighbour has that, one holder floods the former, so that a whole
 group uses the same evidence. None does while it is measuring, when nobody waits for the group to agree.
+
+Nor does any while the owner of the missing path is still sending. Every robot waits for that owner anyway,
+and a holder that waited for its turn would take back its `Done`, which costs the fleet two floods.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from math import inf
 
 from driftmap.engines.clustered.contract import Draft, Subject
@@ -36,11 +39,14 @@ class KeptFormers:
         self._flooded |= new
         self._holdings.add_formers(new.values())
 
-    def step(self, company: Company, is_at_rest: bool, now_s: float) -> list[Draft]:
+    def step(
+        self, company: Company, is_at_rest: bool, now_s: float, is_sending: Callable[[int], bool]
+    ) -> list[Draft]:
         """Floods those whose turn has come, and withdraws those that it no longer uses."""
         in_use = self._holdings.formers_in_use()
-        may_flood = is_at_rest and company.in_sync and len(company.hops) > 1
-        unshared = in_use.difference(self._flooded.values()) if may_flood else set()
+        may_flood = in_use and is_at_rest and company.in_sync and len(company.hops) > 1
+        lasting = self._holdings.lasting_formers(is_sending) if may_flood else set()
+        unshared = lasting.difference(self._flooded.values())
         self._unshared_s = {x: self._unshared_s.get(x, now_s) for x in sorted(unshared, key=_number)}
         wait_s = TURN_S + wait_for_turn_s(company) if unshared else 0.0
         due_s = {former: since_s + wait_s for former, since_s in self._unshared_s.items()}

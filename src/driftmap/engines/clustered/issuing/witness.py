@@ -4,7 +4,7 @@ Such a log ends in the middle of a life, of which the fleet keeps only the first
 drive would not show until it was as long as all that was lost. With a witness it shows within a term.
 Its next milestone shows it to every holder too, since the new life marks the same seq.
 
-A robot that has paused floods its newest mark only once it is done. Until then only its neighbours have it.
+A robot that has paused floods its newest mark only once it is done. Until then only two neighbours have it.
 """
 
 from collections.abc import Iterator, Mapping
@@ -35,8 +35,9 @@ class Witness:
         said = Testimony.from_bytes(letter.body)
         if said.trail:
             last = said.trail.first + said.trail.size - 1
-            self._marks.put(TRAIL_NOTE + _LIFE.pack(said.robot, said.life) + last.to_bytes(8), letter.body)
-        else:
+            key = TRAIL_NOTE + _LIFE.pack(said.robot, said.life) + last.to_bytes(8)
+            self._marks.put(key, Testimony(said.robot, said.life, None, trail=said.trail).to_bytes())
+        if said.state:
             self._note(said.robot, said.life, said.state, said.state)
 
     def hear(self, change: Change, hops: Mapping[int, int]) -> None:
