@@ -7,23 +7,28 @@ import os
 import resource
 import secrets
 import signal
+import time
 from collections.abc import Coroutine, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+import psutil
 
 from driftmap.audit import warm
 from driftmap.audit.auditor import Limits
-from driftmap.audit.report import Report
+from driftmap.audit.report import Report, exit_code
 from driftmap.engines.registry import engine_named
+from driftmap.fleet.auditing.gather import Gathered
 from driftmap.fleet.auditing.verdict import take_part
 from driftmap.fleet.course import Course
+from driftmap.fleet.errors import FleetError
+from driftmap.fleet.faults import request_finish
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.folders.claim import Claim, Findings, Summons
 from driftmap.fleet.folders.inputs import has_fed
-from driftmap.fleet.folders.manifest import Manifest, finished_run, kept_source
+from driftmap.fleet.folders.manifest import Manifest, finished_run, kept_source, require_auditable
 from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.machine import Assignment, Machine
 from driftmap.fleet.local.muster import Muster
@@ -33,6 +38,7 @@ from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError
 from driftmap.robot.api.guard import is_loopback
 from driftmap.system.children import STOP_SIGNALS, in_spare_time
+from driftmap.system.files import sync_path
 from driftmap.view.machine import serve_page
 from driftmap.view.report import write_report_page
 
@@ -47,6 +53,7 @@ class Site:
     index: int = 0
     fleet_key: str = ""
     overwrite: bool = False
+    to_finish: bool = False  # The stopped shift in `out` is to end where it resumes.
 
 
 class Stopped(KeyboardInterrupt):
@@ -58,19 +65,65 @@ class Stopped(KeyboardInterrupt):
 
 def run(plan: Plan, site: Site, progress: Progress) -> Report | int:
     """Replay the input, let the fleet settle and audit it. If another machine reports, its exit code."""
-    assert plan.settle_s is not None
+    if _was_stopped_in_audit(plan, site):
+        progress.say(f"resuming the audit in {site.out}")
+        return audit_again(site.out, site.fleet_key, Limits(), progress)
     with _stoppable(), contextlib.ExitStack() as folder_lock:
         with (
             in_spare_time(warm.warm_up),
             _assembled(plan, site, progress, folder_lock) as (machine, manifest, course),
         ):
-            gathered = _until_stopped(course.run(plan.settle_s), machine.crew)
-        if gathered is not None:
-            machine.job.folder.records.write_bytes(msgspec.msgpack.encode(gathered))
-        manifest.note_finish(in_audit=True)
-        report = _audit(machine.job, Limits(), progress)
-        manifest.note_finish()
-        return report
+            gathered = _until_stopped(course.run(), machine.crew)
+        return _conclude(machine.job, manifest, gathered, progress)
+
+
+def _was_stopped_in_audit(plan: Plan, site: Site) -> bool:
+    """A further shift resumes its fleet even then."""
+    with contextlib.suppress(InputError):
+        if (run := Manifest(folder := RunFolder(site.out))).in_audit and not (site.overwrite or plan.after):
+            return run.has_plan(plan) and run.index == site.index and has_fed(run.as_fed(plan), folder)
+    return False
+
+
+def _conclude(
+    job: Assignment, manifest: Manifest, gathered: Gathered | None, progress: Progress
+) -> Report | int:
+    if gathered is not None:
+        job.folder.records.write_bytes(msgspec.msgpack.encode(gathered))
+        sync_path(job.folder.records)
+    manifest.note_finish(in_audit=True)
+    report = _audit(job, Limits(), progress)
+    manifest.note_finish(exit_code=_code_of(report))
+    return report
+
+
+def _code_of(report: Report | int) -> int:
+    return report if isinstance(report, int) else exit_code(report.held, report.checked)
+
+
+def finish(out: Path, fleet_key: str, progress: Progress) -> Report | int:
+    """End the shift in that folder now. A fleet that is running does the rest by itself."""
+    folder = RunFolder(out)
+    require_auditable(manifest := Manifest(folder))
+    try:
+        fleet = folder.running_fleet()
+    except (FleetError, InputError):
+        if manifest.finished:
+            return audit_again(out, fleet_key, Limits(), progress)
+        if manifest.started_at is None:
+            raise InputError(f"the shift in {out} has not begun") from None
+        return run(manifest.plan, Site(out, manifest.index, fleet_key, to_finish=True), progress)
+    progress.say(request_finish(fleet, fleet_key))
+    with _stoppable(), contextlib.suppress(psutil.Error):
+        supervisor = psutil.Process(fleet.pid)
+        while supervisor.is_running() and supervisor.status() != psutil.STATUS_ZOMBIE:
+            if Manifest(folder).exit_code is not None:
+                break
+            progress.show("waiting for the fleet to settle, and for its audit")
+            time.sleep(0.2)
+    if (code := Manifest(folder).exit_code) is None:
+        raise FleetError(f"the fleet in {out} stopped before its report; give this command again")
+    return Report.from_json(folder.report.read_bytes()) if folder.records.exists() else code
 
 
 def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -> Report | int:
@@ -85,7 +138,7 @@ def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -
     with _stoppable(), folder.held():
         report = _audit(job, limits, progress)
         if manifest.in_audit:
-            Manifest(folder).note_finish()
+            Manifest(folder).note_finish(exit_code=_code_of(report))
         return report
 
 
@@ -95,17 +148,20 @@ def _audit(job: Assignment, limits: Limits, progress: Progress) -> Report | int:
     return report
 
 
-def up(plan: Plan, site: Site, progress: Progress, *, lifeline: int | None = None) -> list[str]:
-    """Run the fleet until a signal comes, or the pipe `lifeline` closes. Returns what went wrong."""
-    with (
-        contextlib.suppress(Stopped),
-        _stoppable(),
-        contextlib.ExitStack() as folder_lock,
-        _assembled(plan, site, progress, folder_lock) as (machine, _, course),
-    ):
-        with contextlib.suppress(Stopped):
-            _until_stopped(course.stay_up(), machine.crew, lifeline)
-        return [*machine.crew.crashes, *machine.feeding.failures.values()]
+def up(
+    plan: Plan, site: Site, progress: Progress, *, lifeline: int | None = None
+) -> list[str] | Report | int:
+    """Run the fleet until a signal comes, or the pipe `lifeline` closes. Returns what went wrong.
+
+    If it is told to finish, it ends as `run` does.
+    """
+    with contextlib.suppress(Stopped), _stoppable(), contextlib.ExitStack() as folder_lock:
+        with _assembled(plan, site, progress, folder_lock) as (machine, manifest, course):
+            try:
+                gathered = _until_stopped(course.run(), machine.crew, lifeline)
+            except Stopped:
+                return [*machine.crew.crashes, *machine.feeding.failures.values()]
+        return _conclude(machine.job, manifest, gathered, progress)
     return []
 
 
@@ -129,7 +185,7 @@ def _assembled(
                 return Findings(_until_stopped(muster.run(), muster.crew), muster.differing)
 
         folder = RunFolder(site.out)
-        claim = Claim(folder, plan, site.index, site.overwrite, gather, folder_lock)
+        claim = Claim(folder, plan, site.index, site.overwrite, gather, folder_lock, site.to_finish)
         for note in getattr(claim.source, "notes", ()):
             progress.say(note)
         job = Assignment(
@@ -142,7 +198,7 @@ def _assembled(
         try:
             machine.ledger.open()
             page = functools.partial(serve_page, secret=bool(site.fleet_key))
-            yield machine, manifest, Course(machine, manifest, claim.resumes, page)
+            yield machine, manifest, Course(machine, manifest, claim.resumes, page, site.to_finish)
         finally:
             with _signals(signal.SIG_IGN):  # A second Ctrl-C must not cut the clean-up short.
                 stack.close()

@@ -38,12 +38,3 @@ def test_a_series_stays_small_evenly_spaced_and_up_to_date(count, limit):
     *kept, newest = series.items()
     assert newest == count - 1 and len(kept) <= limit
     assert kept == list(range(0, newest, kept[1] if kept[1:] else count))
-
-
-def test_a_series_keeps_the_items_on_both_sides_of_a_new_beginning():
-    series = Series(4)
-    for item in range(100):
-        if item == 43:
-            series.begin_again()
-        series.add(item)
-    assert {42, 43, 99} <= set(items := series.items()) and items == sorted(items) and len(items) <= 10

@@ -75,7 +75,7 @@ class Settling(msgspec.Struct):
     def of(
         cls, run: Observations, result: Review, watch: SettlingWatch, state_floor: tuple[float, int]
     ) -> "Settling":
-        firsts = {} if run.stop_in_settling else watch.first_settled()
+        firsts = {} if run.untimed else watch.first_settled()
         since = {r: first.answered_s if (first := firsts.get(r)) else None for r in result.group_of}
         times_s = [time_s for time_s in since.values() if time_s is not None]
         settle_s = max(times_s) if times_s and len(times_s) == len(since) else None

@@ -19,6 +19,7 @@ Logs = Callable[[int], Iterable[Measurement]]
 Truths = Callable[[Sequence[int]], Truth | None]  # The truth, with at least these robots' part of it.
 Paths = Callable[[int], Estimates | None]
 Shelf = Callable[[int, int], bytes]  # A robot's answer, by the number under which it was filed.
+_GLANCE_S = 15.0  # A watch that begins later than this would be timing itself.
 
 
 @dataclass(frozen=True)
@@ -169,8 +170,11 @@ class Observations:
     paths: Paths | None = None
     legs_of: Legs | None = None  # The clearances that a client gets from a planner's map.
     stops: Sequence[Stop] = ()
+    speed: float | None = None  # The mean of a clock that found its own, until it turned to real time.
+    unwatched_s: float = 0.0  # For this long after `quiet_s`, no robot was asked.
 
     @property
-    def stop_in_settling(self) -> Stop | None:
-        """No settling is timed across one."""
-        return next((stop for stop in self.stops if stop.in_settling), None)
+    def untimed(self) -> str:
+        """Why the settling can't be timed, if so."""
+        late = f"no robot was asked in its first {self.unwatched_s:,.0f} s" * (self.unwatched_s > _GLANCE_S)
+        return next((str(stop) for stop in self.stops if stop.in_settling), late)

@@ -26,7 +26,8 @@ def table(report: Report) -> str:
 def figure_rows(report: Report) -> list[Row]:
     """The labels and texts that stand under the promises."""
     notes = (("Note", note) for note in report.notes)
-    return [*_down(report), *_settling(report), *_quality(report), *_costs(report), *notes]
+    speed = [("Speed reached", f"{report.speed:.3g} times real time")] if report.speed else []
+    return [*_down(report), *_settling(report), *_quality(report), *speed, *_costs(report), *notes]
 
 
 def _listed(items: list[str]) -> str:

@@ -65,6 +65,7 @@ class Report(msgspec.Struct, kw_only=True):
     settings: dict[str, Any]
     stations: list[int] = []  # Those of the robots that are fixed radios, the control room first.
     stops: list[Stop] = []
+    speed: float | None = None  # The mean that `--speed max` reached, until the part in real time.
 
     def to_json(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
@@ -192,6 +193,7 @@ class _Findings:
             settings=dict(run.settings),
             stations=list(run.stations),
             stops=list(run.stops),
+            speed=run.speed,
         )
 
 

@@ -19,6 +19,7 @@ from driftmap.model.errors import InputError
 COMMANDS = (
     "run",
     "up",
+    "finish",
     "audit",
     "fault",
     "add",

@@ -22,7 +22,7 @@ class Replay:
     input: options.Input = None
     robots: options.Robots = None
     seed: options.Seed = None
-    speed: options.Speed = 1.0
+    speed: options.Speed = "1"
     engine: options.FleetEngine = None
     settings: options.Set = None
 
@@ -37,11 +37,18 @@ class Replay:
             "input": "demo" if self.input is None else self.input,
             "robots": self.robots,
             "seed": self.seed,
-            "speed": self.speed,
+            "speed": _speed_from(self.speed),
             "engine": engine,
             "overrides": overrides,
         }
         return Plan(**asked | rest)
+
+
+def _speed_from(text: str) -> float | str:
+    try:
+        return text if text == "max" else float(text)
+    except ValueError:
+        raise InputError(f"--speed must be a positive number or max, not {text}") from None
 
 
 @dataclass(frozen=True)

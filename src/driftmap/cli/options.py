@@ -37,7 +37,12 @@ Robots = Annotated[
     int | None, typer.Option(metavar="N", help="Resize a scenario, or split a single trajectory N ways.")
 ]
 Seed = Annotated[int | None, typer.Option(metavar="N", help="Seeds a scenario, radio losses and faults.")]
-Speed = Annotated[float, typer.Option(metavar="X", help="Run X times as fast, links and timers too.")]
+Speed = Annotated[
+    str,
+    typer.Option(
+        metavar="X", help="Run X times as fast, links and timers too; max is as fast as the robots follow."
+    ),
+]
 RealTime = Annotated[
     float,
     typer.Option(metavar="S", help="Play the last S seconds of the shift in real time, whatever --speed."),

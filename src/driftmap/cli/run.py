@@ -28,7 +28,7 @@ def run(
 
     Starts one process per robot, feeds it, lets the fleet settle, saves every robot's answer and audits them.
     Exits 0 if every promise held, 1 if one broke, and 3 if one could not be checked. Without INPUT it
-    runs the demo.
+    runs the demo. The same command again resumes a shift that was stopped.
 
     \b
     Examples:
@@ -44,9 +44,14 @@ def run(
         with Display() as display:
             report = launch.run(plan, site, display)
     except launch.Stopped as stop:
-        typer.echo("driftmap: stopped before the end, so there is no report", err=True)
-        raise typer.Exit(128 + stop.number) from None
+        raise stopped(stop.number) from None
     conclude(report, site.out)
+
+
+def stopped(signal: int) -> typer.Exit:
+    way_on = "The same command resumes the shift, and `driftmap finish` ends it"
+    typer.echo(f"driftmap: stopped before the end, so there is no report. {way_on}", err=True)
+    return typer.Exit(128 + signal)
 
 
 def conclude(report: "Report | int", out: Path) -> None:

@@ -7,6 +7,7 @@ import typer
 from driftmap.cli import options
 from driftmap.cli.display import Display
 from driftmap.cli.groups import Machines, Replay
+from driftmap.cli.run import conclude
 
 
 def up(
@@ -36,6 +37,8 @@ def up(
     plan, site = machines.place(replay, out, overwrite, after, real_time_s=real_time, **waiting)
     with Display() as display:
         failures = launch.up(plan, site, display, lifeline=0 if until_stdin_closes else None)
+    if not isinstance(failures, list):
+        return conclude(failures, site.out)
     for failure in failures:
         typer.echo(f"driftmap: {failure}", err=True)
     raise typer.Exit(1 if failures else 0)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 from aiohttp import ClientSession, ClientTimeout, web
@@ -11,13 +11,15 @@ from aiohttp.typedefs import Handler
 
 from driftmap.fleet.calls import CALL_ERRORS, RELEASE, RELEASE_HEADER, open_session
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.faults import Action, Addition, Fault, Outcome, named, request_fault, require_down
+from driftmap.fleet.faults import Action, Addition, Fault, Finish, Outcome, named, request_fault, require_down
 from driftmap.fleet.folder import FLEET_HEADER, FleetFile
+from driftmap.fleet.folders.manifest import Manifest, require_auditable
 from driftmap.fleet.local.joining import Joining
 from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.orders import ForbiddenError, Orders
 from driftmap.fleet.record import MachineRecord
 from driftmap.fleet.roll import OTHER_RELEASE, Standing, TurnedAway
+from driftmap.fleet.timeline import Minute
 from driftmap.model.errors import InputError
 from driftmap.robot.api.guard import guard
 
@@ -30,6 +32,7 @@ class Control:
     def __init__(self, machine: Machine, joining: Joining) -> None:
         self.record: MachineRecord | None = None
         self.dismissed = False
+        self.minutes: Sequence[Minute] = ()
         self._machine, self._joining = machine, joining
         self._orders = Orders(machine.job.fleet_key if machine.job.is_key_given else "")
         # Machines show each other the key wherever they listen, as if on every address.
@@ -43,6 +46,8 @@ class Control:
                 web.post("/v1/faults", self._fault),
                 web.post("/v1/down", self._down_here),
                 web.post("/v1/vehicles", self._add),
+                web.post("/v1/finish", self._finish),
+                web.get(r"/v1/minutes/{after:\d{1,9}}", self._minutes),
                 web.post("/v1/replay", self._replay_here),
                 web.post("/v1/roll", self._roll),
                 web.get("/v1/record", self._record),
@@ -80,6 +85,15 @@ class Control:
         addition = msgspec.json.decode(await self._orders.body_of(request), type=Addition)
         self._require_running(addition.fleet_id)
         return _json(Outcome(added=await self._joining.add(addition.robot, addition.near)))
+
+    async def _finish(self, request: web.Request) -> web.Response:
+        self._require_running(msgspec.json.decode(await self._orders.body_of(request), type=Finish).fleet_id)
+        require_auditable(Manifest(self._machine.job.folder))
+        self._machine.roll.order_finish()
+        return _json(Outcome(done="the shift is being finished"))
+
+    async def _minutes(self, request: web.Request) -> web.Response:
+        return _json([minute for minute in self.minutes if minute.number > int(request.match_info["after"])])
 
     def _fault_in(self, body: bytes) -> Fault:
         machine = self._machine

@@ -31,6 +31,12 @@ class Addition(msgspec.Struct, forbid_unknown_fields=True):
     near: list[int] = []
 
 
+class Finish(msgspec.Struct, forbid_unknown_fields=True):
+    """The body of `POST /v1/finish`."""
+
+    fleet_id: str
+
+
 class Outcome(msgspec.Struct, omit_defaults=True):
     """What was done, or why nothing was."""
 
@@ -61,7 +67,11 @@ def request_vehicle(fleet: FleetFile, robot: int | None, near: list[int], fleet_
     return entry
 
 
-def _request(fleet: FleetFile, path: str, order: Fault | Addition, fleet_key: str) -> Outcome:
+def request_finish(fleet: FleetFile, fleet_key: str) -> str:
+    return _request(fleet, "/v1/finish", Finish(fleet.fleet_id), fleet_key).done
+
+
+def _request(fleet: FleetFile, path: str, order: Fault | Addition | Finish, fleet_key: str) -> Outcome:
     body = msgspec.json.encode(order)
     headers = {"Content-Type": "application/json", **authorization(fleet_key)}
     if fleet_key:

@@ -32,7 +32,7 @@ RECEIPT_BYTES = 20
 RESULTS = (
     *("report.json", "report.html", "map.g2o", "truth.json", "answers", "poses", "samples"),
     *("records.msgpack", "used-seqs.json", "seen-seqs.json", "input", "earlier", "earlier.msgpack"),
-    "run.json",
+    *("timeline.csv", "logbook.msgpack", "run.json"),
 )
 # What a run writes, and so all that `--overwrite` deletes.
 ENTRIES = ("fleet.json", "robots", "logs", "receipts", "earlier.partial", "shifts", *RESULTS)
@@ -78,7 +78,8 @@ class FleetFile(msgspec.Struct):
     page_url: str = ""  # The live page, which only this machine can open.
     elsewhere: dict[int, str] = {}  # The URLs of the robots on other machines, by id.
     pace: Pace = Pace()
-    started_at: float = 0.0  # The wall-clock time at which the shift began.
+    started_at: float = 0.0  # The wall-clock time at which the shift began, had it always kept that pace.
+    is_steered: bool = False  # The pace is about to change, under `--speed max`.
     machines: dict[str, str] = {}  # By control URL: what the other machines' `fleet_id`s begin with.
     refused: list[str] = []  # Why robots' feeds have given up, or are stalled.
 
@@ -100,6 +101,8 @@ class RunFolder:
         self.earlier = self.path / "earlier"  # In a further shift, the logs as they were at its start.
         self.summaries = self.earlier / "shifts.msgpack", self.path / "earlier.msgpack"  # One is a spare.
         self.records = self.path / "records.msgpack"  # Only on the machine that writes the report.
+        self.timeline = self.path / "timeline.csv"
+        self.logbook = self.path / "logbook.msgpack"
         self.ledger = self.path / "used-seqs.json"
         self.seen = self.path / "seen-seqs.json"
         self.shifts = self.path / "shifts"

@@ -14,7 +14,7 @@ import weakref
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import Self
+from typing import Literal, Self
 
 import msgspec
 
@@ -129,7 +129,7 @@ class Fleet(RunningFleet):
         robots: int | None = None,
         out: Path | str | None = None,
         engine: str = "clustered",
-        speed: float = 1.0,
+        speed: float | Literal["max"] = 1.0,
         seed: int | None = None,
         overrides: Mapping[str, object] | None = None,
         overwrite: bool = False,

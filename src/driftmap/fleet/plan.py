@@ -4,7 +4,7 @@ import hashlib
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -28,7 +28,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     seed: int | None = None
     overrides: dict[str, Any] = {}
     engine: str = "clustered"
-    speed: float = 1.0
+    speed: float | Literal["max"] = 1.0
     real_time_s: float = 0.0  # This much of the shift's end runs in real time, whatever the speed.
     settle_s: float | None = None  # None: stay up until told to stop.
     hosts: list[str] = msgspec.field(default_factory=lambda: ["127.0.0.1"])
@@ -37,8 +37,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     def check(self) -> None:
         """Raises `InputError` if an option is out of range."""
-        if not (math.isfinite(self.speed) and self.speed > 0):
-            raise InputError(f"--speed must be a positive number, not {self.speed}")
+        if self.speed != "max" and not 0 < self.speed < math.inf:
+            raise InputError(f"--speed must be a positive number or max, not {self.speed}")
         if not 0 <= self.real_time_s < math.inf:
             raise InputError(f"--real-time must be zero or more seconds, not {self.real_time_s}")
         if self.settle_s is not None and not 0 <= self.settle_s < math.inf:

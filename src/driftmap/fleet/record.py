@@ -17,6 +17,7 @@ class Sample(msgspec.Struct, frozen=True):
     acknowledged: int | None = None
     settled_s: float | None = None  # The last time that the robot was heard to call this very belief settled.
     cut_off: bool = False
+    took_s: float = 0.0  # In real time.
 
 
 class PlannerSample(msgspec.Struct):
@@ -43,7 +44,8 @@ class MachineRecord(msgspec.Struct):
     """Raw observations of one machine's robots, on the fleet's clock."""
 
     acknowledged: dict[int, int] = {}
-    acknowledgements: dict[int, list[tuple[float, int]]] = {}
+    # Rows of a time and the last `seq`, as doubles. Releases before 0.7 listed them.
+    acknowledgements: dict[int, bytes | list[tuple[float, int]]] = {}
     answers: list[Sample] = []
     timed: list[Sample] = []
     trajectories: list[Sample] = []  # Every pose of each robot, unless the shift was too long.
@@ -54,7 +56,9 @@ class MachineRecord(msgspec.Struct):
     killed: list[int] = []  # By the probes, before the logs were read back.
     dead: list[int] = []  # Down or paused at the end, with a disk that should hold what was acknowledged.
     unwitnessed: bool = False  # As in `Harm`.
-    has_returned: bool = False  # Then `acknowledgements` lacks those from before it did.
+    has_returned: bool = False  # Before 0.7: then `acknowledgements` lacks those from before it did.
+    fed_unseen: dict[int, int] = {}  # How many a robot may have taken in sooner than those rows say.
+    speed: float | None = None  # The mean that `--speed max` reached.
     cuts: list[Cut] = []
     stops: list[Stop] = []
     sent_bytes: list[tuple[int, int, int, int]] = []  # Sender, recipient, in all, and while settling.

@@ -52,6 +52,8 @@ def record_trial(setup: Setup, out: Path, target: Target | None, overwrite: bool
     plan.check()
     if not setup.fault_every_s >= 0:
         raise InputError(f"--fault-every must be zero or more seconds, not {setup.fault_every_s}")
+    if plan.speed == "max":
+        raise InputError("`check` keeps a clock of its own, so give --speed a number")
     source = plan.open()
     fleet, fleet_key = (_unused_fleet(target, source), target.fleet_key) if target else (None, "")
     _claim(out, overwrite)
@@ -63,6 +65,8 @@ def record_trial(setup: Setup, out: Path, target: Target | None, overwrite: bool
                 Fleet(out / "radio", out=out / "fleet", engine=plan.engine, speed=plan.speed, seed=plan.seed)
             )
             fleet = RunFolder(out / "fleet").running_fleet()
+        if fleet.is_steered:
+            raise InputError("`check` can't keep time with a fleet at --speed max")
         # Only the disks of a fleet on this machine can be copied.
         disks_here = not fleet.elsewhere and not (target and target.is_url)
         kinds = [kind for kind in KINDS if disks_here or kind != "old_disk"]

@@ -38,7 +38,7 @@ class _MachineSubject:
     @property
     def report(self) -> Path | None:
         job = self._machine.job
-        return None if job.plan.settle_s is None else job.folder.report.with_suffix(".html")
+        return job.folder.report.with_suffix(".html") if self._machine.is_audited else None
 
     @property
     def answered(self) -> bool:

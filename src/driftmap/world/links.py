@@ -32,11 +32,12 @@ class Links:
             for cut in scenario.partitions
         ]
 
-    def events(self) -> Iterator[LinkEvent]:
+    def events(self, from_s: float) -> Iterator[LinkEvent]:
         radio, wires = self._radio, set(self._wires.tolist())
         quality = (radio.loss, radio.duplicate, radio.reorder, radio.delay_s, radio.kbps)
         were_up = np.empty(0, dtype=np.int64)
-        for times in self._moments():
+        skipped_s = min(from_s, self._scenario.duration_s) - 2 * RANGE_CHECK_S
+        for times in itertools.dropwhile(lambda times: times[0] < skipped_s, self._moments()):
             near = np.union1d(self._in_range(times[0]), self._wires)
             pairs = np.union1d(near, were_up)
             up = self._working(pairs, times[:, None]) & np.isin(pairs, near, assume_unique=True)

@@ -121,10 +121,11 @@ class Shift:
         """Of a log's stretches 0, 1..., and None after the last. They cost far less than the measurements."""
         return None if robot in self.stations else Stream(self._world, robot).sightings(stretch)
 
-    def links(self) -> Iterator[LinkEvent]:
+    def links(self, from_s: float = 0.0) -> Iterator[LinkEvent]:
+        """The events that give the links' states from that time on. The first may be a little earlier."""
         return Links(
             self.scenario, self._world.routes, self._stations, self._world.chance.of("links")
-        ).events()
+        ).events(from_s)
 
     def faults(self) -> Sequence[FaultEvent]:
         return fault_events(self.scenario, self._world.routes.stop_s, self._world.chance.generator("faults"))

@@ -27,6 +27,8 @@ class Gathered(msgspec.Struct):
     quiet_s: float
     end_s: float
     unaudited: list[int] = []  # Those of them that were lost only after the final answers.
+    finish_s: float | None = None  # Where `driftmap finish` ended the input.
+    unwatched_s: float = 0.0  # How long it had been over by then.
 
     def lose(self, job: Assignment, index: int) -> None:
         """Its robots took part to the end, so the report is incomplete without their answers."""
@@ -45,6 +47,9 @@ async def gather(
     job, lost = machine.job, machine.roll.agreement.lost
     others = [index for index in range(len(job.plan.hosts)) if index != job.index]
     gathered = Gathered({job.index: own}, list(lost), quiet_s, machine.clock.now_s)
+    if (finish_s := machine.roll.standing.finish_s) is not None:
+        gathered.finish_s = finish_s
+        gathered.unwatched_s = max(finish_s - quiet_s, 0.0) if job.plan.settle_s is None else 0.0
     turns = asyncio.Semaphore(AT_ONCE)
 
     async def collect(index: int) -> None:

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
@@ -16,7 +17,7 @@ Pair = tuple[int, int]
 class LinkHistory:
     """`changes` are on the fleet's clock. With `all_linked`, every pair was linked throughout."""
 
-    def __init__(self, source: Source, cuts: Sequence[Cut]) -> None:
+    def __init__(self, source: Source, cuts: Sequence[Cut], until_s: float = math.inf) -> None:
         self.changes: list[tuple[float, LinkEvent]] = []
         self.up: dict[Pair, LinkEvent] = {}
         self._scripted: dict[int, dict[int, LinkEvent]] = defaultdict(dict)
@@ -26,7 +27,9 @@ class LinkHistory:
         if events is None:
             events = (LinkEvent(0.0, a, b, True) for a, b in itertools.combinations(sorted(source.robots), 2))
         if not self.all_linked:
-            timed: Iterable[tuple[float, LinkEvent | Cut]] = ((e.t, e) for e in events)
+            timed: Iterable[tuple[float, LinkEvent | Cut]] = (
+                (e.t, e) for e in itertools.takewhile(lambda e: e.t <= until_s, events)
+            )
             in_order = ((cut.at_s, cut) for cut in sorted(cuts, key=lambda cut: cut.at_s))
             for at_s, happening in heapq.merge(timed, in_order, key=lambda item: item[0]):
                 self._note(at_s, happening)

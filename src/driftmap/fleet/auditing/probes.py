@@ -189,7 +189,7 @@ class Probes:
         return [
             robot
             for robot in self._crew.in_state("down", "paused", "starting")
-            if any(at_s > members[robot].wiped_s for at_s, _ in receipts[robot].items())
+            if receipts[robot] and receipts[robot][-2] > members[robot].wiped_s
         ]
 
     async def _read_back(self, robot: int, robots: int) -> ReadBack | None:

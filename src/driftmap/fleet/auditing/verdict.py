@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -200,7 +201,8 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
 
     answers = sorted((answer(s) for record in records for s in record.answers), key=lambda each: each.robot)
     pasts = source.earlier.robots if isinstance(source, FurtherShift) else {}
-    history = LinkHistory(source, [cut for record in records for cut in record.cuts])
+    finish_s = math.inf if gathered.finish_s is None else gathered.finish_s
+    history = LinkHistory(source, [cut for record in records for cut in record.cuts], finish_s)
     up_s = history.air_time_s(max((a.asked_s for a in answers), default=gathered.quiet_s))
     latencies_s: dict[str, list[float]] = defaultdict(list)
     for record in records:
@@ -218,7 +220,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         ),
         truth=source.truth([]) and source.truth if large else source.truth(),
         acknowledgements={
-            robot: np.array(rows, dtype=float).reshape(-1, 2)
+            robot: (np.frombuffer(rows) if isinstance(rows, bytes) else np.array(rows, float)).reshape(-1, 2)
             for record in records
             for robot, rows in record.acknowledgements.items()
         },
@@ -244,13 +246,15 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         channel_use=[use for record in records for use in record.channel_use],
         usage={robot: usage for record in records for robot, usage in record.usage.items()},
         latencies_s={name: values for name, values in latencies_s.items() if values},
-        settings=_settings(job, records),
+        settings=_settings(job, records, finish_s),
         failures=[failure for record in records for failure in record.failures],
         notes=list(dict.fromkeys([*getattr(source, "notes", ()), *(n for r in records for n in r.notes)])),
         stations=stations_of(source),
         paths=partial(_path_of, shelf, records),
         legs_of=legs_of,
         stops=[stop for record in records for stop in record.stops],
+        speed=gathered.records[job.index].speed,
+        unwatched_s=gathered.unwatched_s,
     )
 
 
@@ -263,11 +267,11 @@ def _path_of(shelf: Shelf, records: Iterable[MachineRecord], robot: int) -> Esti
 
 def _fed_unseen(source: Source, records: Iterable[MachineRecord]) -> dict[int, int]:
     """By robot of a machine that has come back: how many measurements it may have taken in before it went."""
-    return {
+    return {robot: count for record in records for robot, count in record.fed_unseen.items()} | {
         robot: sum(each.t <= rows[0][0] for each in source.measurements(robot))
         for record in records
         for robot, rows in record.acknowledgements.items()
-        if record.has_returned and rows
+        if record.has_returned and rows and isinstance(rows, list)
     }
 
 
@@ -280,14 +284,14 @@ def _summed(series: Sequence[list[tuple[float, int]]]) -> list[tuple[float, int]
     return [(at_s, int(total)) for at_s, total in zip(times_s, np.atleast_1d(totals), strict=False)]
 
 
-def _settings(job: Assignment, records: Sequence[MachineRecord]) -> dict[str, object]:
+def _settings(job: Assignment, records: Sequence[MachineRecord], finish_s: float) -> dict[str, object]:
     overhead_s: Counter[str] = Counter()
     for record in records:
         overhead_s.update(record.overhead_cpu_s)
     return {
         **msgspec.to_builtins(job.plan),
         "robots": len(vehicles_of(job.source)),
-        "duration_s": job.source.duration_s,
+        "duration_s": min(job.source.duration_s, finish_s),
         "overhead_cpu_s": {kind: round(cpu_s, 2) for kind, cpu_s in overhead_s.items()},
     }
 

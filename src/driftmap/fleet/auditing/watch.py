@@ -8,6 +8,7 @@ import itertools
 import math
 import random
 import statistics
+import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -106,7 +107,8 @@ class Asker:
 
     def __init__(self, crew: Crew, folder: RunFolder, clock: Clock, session: aiohttp.ClientSession) -> None:
         self._crew, self._folder, self.clock, self._session = crew, folder, clock, session
-        self._saved = 0
+        numbers = (file.stem.partition("-")[2] for file in folder.samples.glob("*.json"))
+        self._saved = max(map(int, filter(str.isdecimal, numbers)), default=0)
         self.refusals: dict[int, str] = {}  # What each robot last gave in place of a sample.
         self._looks: dict[int, tuple[str, Sample]] = {}  # Each robot's last, with its belief's version.
 
@@ -124,8 +126,9 @@ class Asker:
         body = bytearray()
         return bytes(body) if await self._call(robot, path, body.extend) == OK else None
 
-    async def pulse(self, robot: int) -> Pulse | None:
-        body = await self.get(robot, "/v1/pulse")
+    async def pulse(self, robot: int, patience_s: float = 0.0) -> Pulse | None:
+        """It is put off until the robot has settled, but for no longer than that."""
+        body = await self.get(robot, f"/v1/pulse?settled=true&wait={patience_s:.3f}")
         return msgspec.json.decode(body, type=Pulse) if body else None
 
     async def sample(self, robot: int, acknowledged: int | None = None, path: str = "/v1/snapshot") -> Sample:
@@ -134,9 +137,10 @@ class Asker:
         number = self._saved
         self._folder.samples.mkdir(exist_ok=True)
         with self._folder.sample(robot, number).open("wb") as file:
-            asked_s = self.clock.now_s
+            asked_s, began_s = self.clock.now_s, time.monotonic()
             status = await self._call(robot, path, file.write)
-            sample = Sample(robot, asked_s, self.clock.now_s, number if status == OK else None, acknowledged)
+            filed, took_s = number if status == OK else None, time.monotonic() - began_s
+            sample = Sample(robot, asked_s, self.clock.now_s, filed, acknowledged, took_s=took_s)
         if status != OK:
             body = self._folder.sample(robot, number).read_bytes()[:_QUOTED].decode(errors="replace")
             self.refusals[robot] = NO_ANSWER if status is None else f"status {status} {body}"
@@ -217,9 +221,10 @@ class Watch:
 
     async def _follow(self, robot: int, trail: Trail, quiet_s: float) -> None:
         version, place = "", 0  # Of its last answer in `timed`.
+        patience_s = 0.0
         while True:
             polled_s = self._clock.now_s
-            if pulse := await self._asker.pulse(robot):
+            if pulse := await self._asker.pulse(robot, patience_s):
                 (self.settled.add if pulse.settled else self.settled.discard)(robot)
                 self.backlog_s = max(self.backlog_s, pulse.backlog_s)
                 if pulse.settled and pulse.belief_version == version:
@@ -230,7 +235,14 @@ class Watch:
                     trail.note_fetch(sample.asked_s - quiet_s, sample.answered_s - quiet_s)
                     version, place = pulse.belief_version, len(self.timed) - 1
                 (self._awaited.add if trail.is_awaited else self._awaited.discard)(robot)
-            await asyncio.sleep(self._poll_s(robot))
+            is_unsettled = pulse and not pulse.settled and robot not in self._close
+            patience_s = self._patience_s(quiet_s) if is_unsettled else 0.0
+            await asyncio.sleep(LEAST_POLL_S if patience_s else self._poll_s(robot))
+
+    def _patience_s(self, quiet_s: float) -> float:
+        """For a robot that has yet to settle. From the last call on it is polled."""
+        left_s = quiet_s + self._last_call_s() - self._clock.now_s - LEAST_POLL_S
+        return min(max(left_s, 0.0), UNSETTLED_REST_S / 2)
 
     def _last_call_s(self) -> float:
         """As late as leaves time for every awaited robot to be polled and to answer, twice over."""
@@ -266,6 +278,5 @@ class Watch:
             return None
         self._answered_s[robot] = sample.asked_s
         self.timed.append(msgspec.structs.replace(sample, cut_off=cut_off))
-        spans_s = (self._clock.pace.real_span_s(s.asked_s, s.answered_s) for s in self.timed[-9:])
-        self._cost_s = min(statistics.median(spans_s), MOST_COST_S)
+        self._cost_s = min(statistics.median(each.took_s for each in self.timed[-9:]), MOST_COST_S)
         return sample

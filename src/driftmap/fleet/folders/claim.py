@@ -66,7 +66,9 @@ class Claim:
         overwrite: bool,
         gather: Gather,
         stack: contextlib.ExitStack,
+        to_finish: bool = False,
     ) -> None:
+        """A run that is only `to_finish` goes on from the folder's own copy of its input."""
         self._folder, self._plan, self._index, self._stack = folder, plan, index, stack
         self._in_place = plan.after == str(folder.path.resolve())
         self._draft: RunFolder | None = None
@@ -80,7 +82,7 @@ class Claim:
             self._lock()
         self._run = _run_in(folder)
         self._has_begun = self._run is not None and _has_begun(self._run, folder)
-        resumed = None if overwrite else self._resumed_source()
+        resumed = None if overwrite else kept_source(folder) if to_finish else self._resumed_source()
         self.resumes = resumed is not None
         if resumed is None:
             self._require_dispensable(overwrite)
@@ -98,8 +100,6 @@ class Claim:
             if not self._plan.after:
                 self._renew_input(run.copies())
             folder.withdraw_fleet()
-            with contextlib.suppress(OSError):
-                folder.clear([folder.samples.name])
             return run
         draft = self._drafted()
         if not self._in_place:
@@ -144,10 +144,7 @@ class Claim:
         return self._draft
 
     def _resumed_source(self) -> Source | None:
-        """Robots go on from their disks, unless that would mix two fleets or two inputs.
-
-        A first `run` on one machine is timed from its start, and can be made again. A further shift can't.
-        """
+        """Robots go on from their disks, unless that would mix two fleets or two inputs."""
         run, plan, folder = self._run, self._plan, self._folder
         if run and self._in_place and run.plan.after and folder.shifts.is_dir():
             plan = replace(plan, after=run.plan.after)  # It began in place, wherever the folder was then.
@@ -172,7 +169,7 @@ class Claim:
                     f"with those, change --out or add --overwrite; to do without, give --from {folder.path}"
                 )
             return kept
-        if not self._has_begun or (plan.settle_s is not None and len(plan.hosts) == 1):
+        if not self._has_begun:
             return None
         source = run.as_fed(plan)
         is_retimed = not run.is_older and any(fed_later_s(source, folder))
@@ -344,6 +341,6 @@ def _run_in(folder: RunFolder) -> Manifest | None:
 def _has_begun(run: Manifest, folder: RunFolder) -> bool:
     """Robots take posts before the shift's clock starts, and disks may have been put there by hand."""
     try:
-        return run.elapsed_s() is not None or any(next(read_log(disk), None) for disk in folder.disks())
+        return run.started_at is not None or any(next(read_log(disk), None) for disk in folder.disks())
     except (InputError, OSError):
         return True

@@ -7,6 +7,7 @@ and has how far each log has been *seen* to reach, which may be less.
 
 import asyncio
 import contextlib
+import math
 import threading
 import zlib
 from collections.abc import Collection, Iterable
@@ -110,6 +111,12 @@ class Ledger:
         self.note(*self._robots)
         self._folder.ledger.unlink(missing_ok=True)
         sync_path(self._folder.path)
+
+    @property
+    def stored_s(self) -> float:
+        """When the newest measurement was stored, by its robot's time of day."""
+        tips = self._entries.tips
+        return max((tips[robot].stored_s for robot in self._robots if robot in tips), default=-math.inf)
 
     def note(self, *robots: int) -> None:
         """Call it whenever one starts or ends, since its disk may be changed in between."""

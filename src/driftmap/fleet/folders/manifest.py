@@ -4,7 +4,6 @@ import contextlib
 import importlib.metadata
 import itertools
 import shlex
-import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -73,10 +72,12 @@ class _Contents(msgspec.Struct, kw_only=True):
     repeat: str  # A command, to be given in the run's folder.
     plan: Plan
     index: int
-    started_at: float | None = None  # The wall-clock time at which the shift began.
+    started_at: float | None = None  # The wall-clock time at which the shift first began.
     lead_s: float = 0.0  # How far its robots' time of day is ahead of that clock.
     settling: bool = False  # The fleet has begun to settle.
     stops: list[Stop] = []
+    finish_s: float | None = None  # Where `driftmap finish` has ended the shift.
+    exit_code: int | None = None  # Of its last audit.
     finished: bool = False
     in_audit: bool = False  # It is finished, and its own audit has not ended.
     machines: dict[int, str] = {}  # The fleet's `Roster`.
@@ -97,6 +98,11 @@ class Manifest:
         self.plan, self.index, self.machines = contents.plan, contents.index, contents.machines
         self.about, self.crew, self.in_audit = contents.about, contents.crew, contents.in_audit
         self.finished, self.lead_s, self.release = contents.finished, contents.lead_s, contents.driftmap
+        self.started_at, self.finish_s, self.exit_code = (
+            contents.started_at,
+            contents.finish_s,
+            contents.exit_code,
+        )
 
     @staticmethod
     def create(
@@ -185,13 +191,12 @@ class Manifest:
         drawings = folder.glob("centre_lines.geojson*") if kept.name == "scenario.json" else ()
         return [kept, *truths_beside(kept), *drawings]
 
-    def elapsed_s(self) -> float | None:
-        """Where the shift stands by the wall clock; None if it has not begun."""
-        started_at = self._contents.started_at
-        return None if started_at is None else max(time.time() - started_at, 0.0)
+    def note_start(self, started_at: float, lead_s: float) -> None:
+        self._contents.started_at, self._contents.lead_s = started_at, lead_s
+        self._try_write()
 
-    def note_start(self, elapsed_s: float, lead_s: float) -> None:
-        self._contents.started_at, self._contents.lead_s = time.time() - elapsed_s, lead_s
+    def note_early_end(self, finish_s: float) -> None:
+        self._contents.finish_s = finish_s
         self._try_write()
 
     def note_stop(self, resumed_s: float) -> None:
@@ -224,7 +229,10 @@ class Manifest:
 
         return Roster(self.index, claim_of(self._folder.path), self.machines, keep)
 
-    def note_finish(self, finished: bool = True, in_audit: bool = False) -> None:
+    def note_finish(
+        self, finished: bool = True, in_audit: bool = False, exit_code: int | None = None
+    ) -> None:
+        self._contents.exit_code = exit_code
         self._contents.in_audit = self.in_audit = in_audit
         self._contents.finished = self.finished = finished
         self._write()
@@ -243,6 +251,13 @@ def finished_run(folder: RunFolder) -> tuple[Plan, int]:
     if not (manifest := Manifest(folder)).finished:
         raise InputError(f"the run in {folder.path} did not finish")
     return manifest.plan, manifest.index
+
+
+def require_auditable(run: Manifest) -> None:
+    if run.plan.input is None or run.added:
+        raise InputError(
+            "a client feeds robots of this fleet, and the audit needs an input with all that they had"
+        )
 
 
 def shifts_before(folder: RunFolder) -> Earlier:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 import socket
 from collections import Counter
@@ -9,6 +10,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Concatenate, ParamSpec, TypeVar
 
+from driftmap.fleet.folders.shifts import today
 from driftmap.fleet.local.series import Series
 from driftmap.fleet.local.worker import Worker
 from driftmap.fleet.plan import Layout
@@ -17,11 +19,12 @@ from driftmap.model.source import LinkEvent, Source
 from driftmap.radio.link import Links
 from driftmap.radio.relay import Address, Relay, relay_socket
 from driftmap.system.clock import Clock
+from driftmap.world import Shift
 
 P = ParamSpec("P")
 R = TypeVar("R")
 
-_EVENTS_PER_CALL = 5000
+_LOOK_S = 0.5
 LINK_TICK_S = 0.05  # A large fleet has hundreds of link events a second, and a call wakes two processes.
 
 
@@ -37,7 +40,9 @@ class Airwaves:
         self.isolated: set[int] = set()
         self.byte_counts: Series[tuple[float, int]] = Series(1000)
         self._layout, self._index, self._clock = layout, index, clock
-        self._events = source.links()
+        self.earlier_bytes: Counter[tuple[int, int]] = Counter()  # Sent before this start.
+        self.end_s = math.inf  # Where `driftmap finish` has ended the input.
+        self._day, self._events = today(source), source.links()
         self.all_linked = self._events is None
         self._routes: dict[int, Address] = {}
         self._name = secrets.token_hex(8)
@@ -106,26 +111,34 @@ class Airwaves:
         return {robot: (host, self._layout.relay_port(number)) for number, shard in shards for robot in shard}
 
     async def play(self) -> None:
-        """Apply the link events as they fall due."""
-        due: list[LinkEvent] = []
-        now_s = self._clock.now_s
-        for event in self._events or ():
-            if event.t > now_s or len(due) >= _EVENTS_PER_CALL:
-                await self._apply(due)
-                due = []
-                if event.t > now_s:
-                    await self._clock.sleep_until(max(event.t, now_s + LINK_TICK_S))
-                now_s = self._clock.now_s
-            due.append(event)
-        await self._apply(due)
+        """Apply the link events as they fall due. Of those that are past, only each link's last counts."""
+        due: dict[tuple[int, int], LinkEvent] = {}
+        now_s = began_s = min(self._clock.now_s, self.end_s)
+        for event in (self._day.links(now_s) if isinstance(self._day, Shift) else self._events) or ():
+            if event.t > now_s or (event.t > began_s and _pair(event) in due):
+                await self._apply([*due.values()])
+                due.clear()
+            if event.t > now_s:
+                if not await self.reaches(event.t):
+                    return
+                await self._clock.sleep_until(now_s + LINK_TICK_S)
+                now_s = min(self._clock.now_s, self.end_s)
+            due[_pair(event)] = event
+        await self._apply([*due.values()])
+
+    async def reaches(self, t: float) -> bool:
+        """Waits for that time of the shift, unless the input is ended before it."""
+        await asyncio.sleep(0)
+        while wait_s := self._clock.wait_s(min(t, self.end_s)):
+            await asyncio.sleep(min(wait_s, _LOOK_S))
+        return t <= self.end_s
 
     async def _apply(self, events: list[LinkEvent]) -> None:
         for event in events:
-            pair = min(event.a, event.b), max(event.a, event.b)
             if event.up:
-                self.links_up[pair] = event
+                self.links_up[_pair(event)] = event
             else:
-                self.links_up.pop(pair, None)
+                self.links_up.pop(_pair(event), None)
         shares = ([e for e in events if e.a in shard or e.b in shard] for shard in self._shards)
         calls = zip(self.relays, shares, strict=True)
         await asyncio.gather(*(relay.call(Relay.apply, share) for relay, share in calls if share))
@@ -148,7 +161,12 @@ class Airwaves:
 
     async def sent_bytes(self) -> Counter[tuple[int, int]]:
         shares = await self.tell(Relay.sent_bytes)
-        return Counter({pair: count for share in shares for pair, count in share.items()})
+        sent = Counter({pair: count for share in shares for pair, count in share.items()})
+        sent.update(self.earlier_bytes)
+        return sent
+
+    async def total_bytes(self) -> int:
+        return sum(await self.tell(Relay.total_bytes)) + self.earlier_bytes.total()
 
     async def channel_use(self) -> list[float]:
         return [use for share in await self.tell(Relay.channel_use) for use in share]
@@ -156,6 +174,10 @@ class Airwaves:
     async def count_bytes(self) -> None:
         """Sample the traffic. It is also how a relay's death is noticed while the links don't change."""
         while True:
-            total = sum(await self.tell(Relay.total_bytes))
+            total = await self.total_bytes()
             self.byte_counts.add((self._clock.now_s, total))
             await asyncio.sleep(1.0)
+
+
+def _pair(event: LinkEvent) -> tuple[int, int]:
+    return min(event.a, event.b), max(event.a, event.b)

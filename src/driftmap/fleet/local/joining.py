@@ -32,7 +32,7 @@ class Joining:
     async def add(self, robot: int | None, near: Sequence[int]) -> RobotEntry:
         """Returns once it answers."""
         machine, plan = self._machine, self._job.plan
-        if plan.settle_s is not None:
+        if machine.is_audited:
             raise InputError("`run` audits its input alone, so no vehicle can be added; use `up`")
         if len(plan.hosts) > 1:
             raise InputError("a vehicle can be added only to a fleet on one machine")

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import os
 import secrets
 import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -17,10 +18,12 @@ from driftmap.fleet.faults import Action, named
 from driftmap.fleet.folder import FleetFile, RunFolder, is_same_start
 from driftmap.fleet.folders.inputs import fingerprint_of
 from driftmap.fleet.folders.ledger import Ledger
+from driftmap.fleet.folders.manifest import Manifest
 from driftmap.fleet.folders.shifts import FurtherShift, today
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew, Member
 from driftmap.fleet.local.feeding import Feeding
+from driftmap.fleet.local.logbook import Logbook
 from driftmap.fleet.local.nursery import Nursery
 from driftmap.fleet.local.receipts import Receipts
 from driftmap.fleet.plan import Layout, Plan
@@ -34,7 +37,7 @@ from driftmap.model.source import FaultEvent, Source, relays_of, role_of
 from driftmap.radio.relay import Relay
 from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
-from driftmap.system.clock import Pace
+from driftmap.system.clock import Pace, Setting
 
 RESTART_WAIT_S = 20.0  # How long a requested restart waits for the robots to read their disks.
 
@@ -61,12 +64,8 @@ class Assignment:
 
     @property
     def pace(self) -> Pace:
-        return Pace(self.plan.speed, max(self.source.duration_s - self.plan.real_time_s, 0.0))
-
-    @property
-    def end_s(self) -> float:
-        """When the last measurement, link event or fault falls due."""
-        return self.source.duration_s
+        speed = math.inf if self.plan.speed == "max" else self.plan.speed
+        return Pace(speed, max(self.source.duration_s - self.plan.real_time_s, 0.0))
 
 
 class Machine:
@@ -108,10 +107,13 @@ class Machine:
         self.crew = Crew(nursery, members, job.folder, self.clock, progress)
         self.cuts: list[Cut] = []
         self.last_fault_s = 0.0
+        self.end_s = job.source.duration_s  # When the last measurement, link event or fault falls due.
+        self.after_wipe: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        self._stopped_s = 0.0  # Where the shift stood when this machine left it.
         self.page_url = ""
         self.ledger = Ledger(job.folder, self.crew.members)
         self._life = secrets.token_hex(8)
-        self._stuck: dict[int, str] = {}  # The feeds that `fleet.json` names.
+        self._described: object = None  # What `fleet.json` says of the feeds and the clock.
         self._off_air: set[int] = set()
         self._starting: set[int] = set()  # Becoming ready is the end of a restart, not another fault.
         self._stale_file = asyncio.Event()
@@ -153,13 +155,47 @@ class Machine:
             name != roster.own and name in roster.names.values()
         )
 
+    @property
+    def is_audited(self) -> bool:
+        return self.job.plan.settle_s is not None or self.roll.standing.finish_s is not None
+
+    def recall(self, manifest: Manifest) -> None:
+        """Reads the logbook, and stands the clock where the shift was stopped, before any robot starts.
+
+        The logs say how far it had come since the last entry. Once the input is over there is nothing to
+        stand still for: time has passed as usual, and the robots' ages show it.
+        """
+        self.logbook, pace = Logbook(self.job.folder), self.job.pace
+        self.roll.standing.finish_s = manifest.finish_s
+        if manifest.started_at is None:
+            return
+        last, epoch_s = self.logbook.last, manifest.started_at - pace.gain_s(0.0) + manifest.lead_s
+        self._stopped_s = t = max(last.at_s, min(self.ledger.stored_s - epoch_s, self.end_s), 0.0)
+        self.end_s = min(self.end_s, math.inf if manifest.finish_s is None else manifest.finish_s)
+        if t < self.end_s:
+            self.clock.set(Setting(Pace(), t, epoch_s), -math.inf)
+        else:
+            t = max(t, self.ledger.stored_s - epoch_s)
+            since_s = time.time() - (last.noted_at or manifest.started_at)
+            pace = Pace(pace.speed, min(pace.slow_t, self.end_s))
+            self.clock.set(Setting(Pace(), t, epoch_s), pace.shift_t(pace.elapsed_s(last.at_s) + since_s))
+        self.roll.standing.resumes_s = t
+        self.roll.slow_at(self.end_s)
+
+    async def end_at(self, finish_s: float) -> None:
+        """No measurement, link event or fault of the input comes after that."""
+        self.roll.standing.finish_s, self.end_s = finish_s, min(self.end_s, finish_s)
+        self.airwaves.end_s = finish_s
+        self.roll.slow_at(finish_s)
+        await self.feeding.end_at(finish_s)
+
     def begin_shift(self) -> None:
         """The clock has just been set: from here on, whatever happens to a robot is part of the record."""
         self.last_fault_s = now_s = self.clock.now_s
         for member in self.crew.members.values():
             member.changed_s = now_s
             if self.roll.standing.late:
-                self.cuts += [Cut(0.0, member.robot, True), Cut(now_s, member.robot, False)]
+                self.cuts += [Cut(self._stopped_s, member.robot, True), Cut(now_s, member.robot, False)]
             self._note_cut(member)
         self.crew.on_change = self._note_change
         self.write_fleet_file()
@@ -174,7 +210,8 @@ class Machine:
             feeding=self.roll.standing.quiet_s is None,
             refused=list(self.feeding.stuck.values()),
             page_url=self.page_url,
-            pace=self.job.pace,
+            pace=self.clock.pace,
+            is_steered=self.roll.is_steered,
             started_at=time.time() - self.clock.elapsed_s,
             elsewhere={
                 robot: f"http://{layout.hosts[index]}:{layout.robot_port(robot)}"
@@ -201,8 +238,9 @@ class Machine:
 
     def note_quiet(self, quiet_s: float | None) -> None:
         """When this machine's last measurement, link event or fault was; None while more is to come."""
-        if (quiet_s, self.feeding.stuck) != (self.roll.standing.quiet_s, self._stuck):
-            self.roll.standing.quiet_s, self._stuck = quiet_s, self.feeding.stuck
+        self.roll.standing.quiet_s = quiet_s
+        if (described := (quiet_s, self.feeding.stuck, self.clock.pace)) != self._described:
+            self._described = described
             self._stale_file.set()
 
     async def follow_roster(self) -> None:
@@ -260,10 +298,15 @@ class Machine:
         """Act out the input's faults. Those from before this machine joined only leave their mark."""
         late, joined_s = self.roll.standing.late, self.clock.now_s
         own = [fault for fault in self.job.source.faults() if fault.robot in self.crew.members]
-        past = list(itertools.takewhile(lambda fault: late and fault.t < joined_s, own))
+        past = list(
+            itertools.takewhile(
+                lambda fault: late and fault.t < joined_s and fault.t <= self.airwaves.end_s, own
+            )
+        )
         await self._catch_up_on(past)
         for (t, do), faults in itertools.groupby(own[len(past) :], lambda fault: (fault.t, fault.do)):
-            await self.clock.sleep_until(t)
+            if not await self.airwaves.reaches(t):
+                return
             robots = list(dict.fromkeys(fault.robot for fault in faults))
             # The input means the disk to go, even if it left the robot running.
             alive = [robot for robot in robots if do == "wipe" and self.crew.members[robot].alive]
@@ -291,6 +334,7 @@ class Machine:
                 await self.crew.wipe(robots)
                 if self.receipts:
                     self.receipts.forget(robots)
+                await self.after_wipe()
             case "isolate":
                 await self.airwaves.isolate(robots)
             case "heal":

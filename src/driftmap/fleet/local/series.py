@@ -10,7 +10,6 @@ class Series(Generic[T]):
 
     def __init__(self, limit: int) -> None:
         self._limit = limit
-        self._earlier: list[T] = []
         self._kept: list[T] = []
         self._newest: list[T] = []
         self._stride = 1
@@ -27,10 +26,5 @@ class Series(Generic[T]):
                 self._newest = [item] if self._added % self._stride else []
         self._added += 1
 
-    def begin_again(self) -> None:
-        """The items on both sides of this moment are kept for good. The limit then holds afresh."""
-        self._earlier = self.items()
-        self._kept, self._newest, self._stride, self._added = [], [], 1, 0
-
     def items(self) -> list[T]:
-        return self._earlier + self._kept + self._newest
+        return self._kept + self._newest

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Mapping
 
 import psutil
 
@@ -19,25 +20,36 @@ class Meter:
 
     def __init__(self, crew: Crew) -> None:
         self._members = crew.members
-        self._memory_bytes = dict.fromkeys(crew.members, 0)
+        self.latest_bytes: dict[int, int] = {}
+        self._most_bytes: dict[int, int] = {}
+
+    def recall(self, earlier: Mapping[int, Usage]) -> None:
+        for robot in earlier.keys() & self._members.keys():
+            self._members[robot].earlier_cpu_s += earlier[robot].cpu_s
+            self._most_bytes[robot] = earlier[robot].memory_bytes
 
     async def sweep(self) -> None:
         while True:
-            for robot in self._members:
+            for robot in list(self._members):
                 await asyncio.sleep(max(SWEEP_S / len(self._members), LEAST_GAP_S))
-                await asyncio.to_thread(self._sample, robot)
+                await self._sample(robot)
+
+    def cpu_s(self) -> dict[int, float]:
+        return {r: m.earlier_cpu_s + (cpu_s_of(m.pid) if m.alive else 0.0) for r, m in self._members.items()}
+
+    def so_far(self) -> dict[int, Usage]:
+        return {robot: Usage(cpu_s, self._most_bytes.get(robot, 0)) for robot, cpu_s in self.cpu_s().items()}
 
     async def usage(self) -> dict[int, Usage]:
-        members = self._members.items()
-        cpu_s = {robot: m.earlier_cpu_s + (cpu_s_of(m.pid) if m.alive else 0.0) for robot, m in members}
-        await asyncio.gather(*(asyncio.to_thread(self._sample, robot) for robot in cpu_s))
-        return {robot: Usage(cpu_s[robot], self._memory_bytes[robot]) for robot in cpu_s}
+        await asyncio.gather(*map(self._sample, self._members))
+        return self.so_far()
 
-    def _sample(self, robot: int) -> None:
+    async def _sample(self, robot: int) -> None:
         if self._members[robot].alive:
             with contextlib.suppress(psutil.Error):
-                private_bytes = psutil.Process(self._members[robot].pid).memory_full_info().uss
-                self._memory_bytes[robot] = max(self._memory_bytes[robot], private_bytes)
+                info = await asyncio.to_thread(psutil.Process(self._members[robot].pid).memory_full_info)
+                self.latest_bytes[robot] = info.uss
+                self._most_bytes[robot] = max(self._most_bytes.get(robot, 0), info.uss)
 
 
 def cpu_s_of(pid: int) -> float:

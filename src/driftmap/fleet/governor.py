@@ -1,0 +1,26 @@
+"""The speed of `--speed max`, from the strain on the fleet's hardest pressed machine."""
+
+import math
+
+BEAT_S = 1.0  # Real seconds between two changes of speed.
+FIRST_SPEED, LEAST_SPEED, MOST_SPEED = 2.0, 0.02, 1000.0
+_SMOOTHING = 0.5
+_LEVEL_GAIN, _TREND_GAIN = 0.08, 0.15
+_LEAST_STRAIN = 0.02
+
+
+class Governor:
+    """A proportional and integral controller, on the logarithms of speed and strain.
+
+    A fleet that is too slow piles up lag. So the speed answers to the trend too, or it would swing.
+    """
+
+    def __init__(self) -> None:
+        self._level: float | None = None
+
+    def next_speed(self, speed: float, strain: float) -> float:
+        heard = math.log(max(strain, _LEAST_STRAIN))
+        was = heard if self._level is None else self._level
+        self._level = level = was + _SMOOTHING * (heard - was)
+        change = -_LEVEL_GAIN * level - _TREND_GAIN * (level - was)
+        return min(max(speed * math.exp(change), LEAST_SPEED), MOST_SPEED)
