@@ -13,6 +13,7 @@ from driftmap.gaussian.blocks import (
     IDENTITY,
     ZERO,
     add_applied,
+    applied,
     entry_at,
     load,
     negated,
@@ -50,9 +51,20 @@ class Covariance:
 
     def times(self, vectors: Floats) -> Floats:
         """Σ times a vector or a matrix, by slot."""
+        if vectors[0].size == 1:
+            return _times(self.pattern, self._lower, np.ascontiguousarray(vectors).ravel()).reshape(
+                vectors.shape
+            )
         x = vectors[self.pattern.slots].reshape(len(self.pattern.slots), vectors[0].size)
         cholesky.forward(self.pattern, self._lower, x)
         return self.coloured(x).reshape(vectors.shape)
+
+    def halved(self, triples: Ints, jacobian: Floats, forces: Floats) -> Floats:
+        """L⁻¹ Jᵀ f for each column of forces, as a row. One that acts on few nodes costs next to nothing.
+
+        The product of two is fᵀ J Σ Jᵀ g, and `coloured` makes one into Σ Jᵀ f.
+        """
+        return _halved(self.pattern, self._lower, triples, jacobian, np.ascontiguousarray(forces))
 
     def coloured(self, normal: Floats) -> Floats:
         """Turns standard normal numbers, a row for each of the pattern's slots, into samples by slot."""
@@ -91,6 +103,49 @@ class Covariance:
 
 def _rows_of(matrix: csr_array) -> Sparse:
     return Sparse(matrix.indptr.astype(np.int64), matrix.indices.astype(np.int32), matrix.data)
+
+
+@kernel
+def _times(pattern: Pattern, lower: Floats, vector: Floats) -> Floats:
+    """For one vector, whose triples stay in registers."""
+    starts, rows, x, out = pattern.starts, pattern.rows, vector[pattern.slots], np.zeros(len(vector))
+    _forward_one(pattern, lower, x)
+    for j in range(len(starts) - 2, -1, -1):
+        u, v, w = x[3 * j], x[3 * j + 1], x[3 * j + 2]
+        for p in range(starts[j] + 1, starts[j + 1]):
+            i = 3 * rows[p]
+            a, b, c = applied(transposed(load(lower, p)), (x[i], x[i + 1], x[i + 2]))
+            u, v, w = u - a, v - b, w - c
+        x[3 * j], x[3 * j + 1], x[3 * j + 2] = applied(transposed(load(lower, starts[j])), (u, v, w))
+    for n, slot in enumerate(pattern.slots):
+        out[slot] = x[n]
+    return out
+
+
+@kernel
+def _halved(pattern: Pattern, lower: Floats, triples: Ints, jacobian: Floats, forces: Floats) -> Floats:
+    out = np.zeros((forces.shape[1], len(pattern.slots)))
+    for row in range(len(forces)):
+        for n in range(len(out)):
+            for k in range(triples.shape[1] if forces[row, n] else 0):
+                j = pattern.column[triples[row, k]]
+                for axis in range(3 if j >= 0 else 0):
+                    out[n, 3 * j + axis] += jacobian[row, k, axis] * forces[row, n]
+    for n in range(len(out)):
+        _forward_one(pattern, lower, out[n])
+    return out
+
+
+@inlined
+def _forward_one(pattern: Pattern, lower: Floats, x: Floats) -> None:
+    starts, rows = pattern.starts, pattern.rows
+    for j in range(len(starts) - 1):
+        if x[3 * j] or x[3 * j + 1] or x[3 * j + 2]:
+            own = applied(load(lower, starts[j]), (x[3 * j], x[3 * j + 1], x[3 * j + 2]))
+            x[3 * j], x[3 * j + 1], x[3 * j + 2] = own
+            for p in range(starts[j] + 1, starts[j + 1]):
+                (a, b, c), i = applied(load(lower, p), own), 3 * rows[p]
+                x[i], x[i + 1], x[i + 2] = x[i] - a, x[i + 1] - b, x[i + 2] - c
 
 
 @kernel

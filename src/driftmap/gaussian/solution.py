@@ -111,6 +111,21 @@ class Solution:
             self.problem.tables, self.lineariser.row_of, self.lineariser.row_values(self.point)
         )
 
+    @cached_property
+    def linear_optimum(self) -> tuple[Floats, float]:
+        """The step to it, and twice its cost, for the linear model without the rows that have η alone."""
+        point, row_of = self.point, self.lineariser.row_of
+        used = row_of >= 0
+        bare = np.bincount(self.problem.first_row + row_of[used], self.bare_vector[used], len(point.d))
+        gradient = self.lineariser.gradient(self.jacobian, point.force + bare)
+        step = self.sigma.times(-gradient)
+        return step, float(2 * (point.cost + bare @ point.d) + step @ gradient)
+
+    def halved(self, forces: Floats, first: int = 0) -> Floats:
+        """See `Covariance.halved`. The forces are on the coordinates from that one on."""
+        rows = slice(first, first + len(forces))
+        return self.sigma.halved(self.lineariser.triples[rows], self.jacobian[rows], forces)
+
     def whitened(self, claims: Ints) -> tuple[csr_array, Floats]:
         """The stacked whitened Jacobian, by slot, and residual of those factors, in or out."""
         residual = self.point.residual[runs(self.problem.numbers.row_start, claims)]

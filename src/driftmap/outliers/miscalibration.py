@@ -142,7 +142,6 @@ class Miscalibration:
         self._solution, self._used, size = solution, lineariser.used, len(lineariser.used)
         self._upper = csr_array((entries, columns, starts), shape=(size, size))
         self._diagonal = tables.diagonal(lineariser.information)
-        self._jacobian = lineariser.sparse(solution.jacobian, np.arange(size))
         owned, held = admitted(problem), self._diagonal[problem.first_row :]
         flaws, self._margin = owned.flaws, _UNSURE if owned.is_common else 1.0
         stated, self.of_keyframes = _stated(problem, solution.point.d, owned), errors_in(solution)
@@ -168,29 +167,28 @@ class Miscalibration:
         force = solution.point.force * self._used + bias
 
         # The offsets in the tables are of the fleet's stretch, the suspects', and last of any leans.
-        most = int(np.clip(_MOST_SLOTS // self._jacobian.shape[1], _FEWEST_ROBOTS, _MOST_ROBOTS))
+        most = int(np.clip(_MOST_SLOTS // len(solution.point.gradient), _FEWEST_ROBOTS, _MOST_ROBOTS))
         suspects = sums.suspects()[:most]
         usual = _usual_unknowns(stated, of_factors, force[:first], most, suspects)
         self._unmeasured = _unmeasured(problem, owned)
         unknowns = _with_other_axes(usual, stated, of_factors, self._unmeasured, most)
-        leans = stated.mounts.leans(self._jacobian)
+        leans = stated.mounts.leans(self._jacobian) if stated.mounts.published else np.empty((size, 0))
         unknowns = _with_doubts(unknowns, stated.mounts, force[:first], most, leans.shape[1])
         offsets, robots = unknowns.offsets, unknowns.robots
         pulls, of_tables = of_factors @ offsets, self._pull(lengths[:, None])[:, 0]
-        loads = np.column_stack([self._jacobian[:first].T @ pulls, self._jacobian.T @ bias])
-        loads[:, 0] += self._jacobian.T @ of_tables
+        halves, shared = solution.halved(pulls), solution.halved(np.column_stack([of_tables, bias, force]))
+        halves[0] += shared[0]
         at, weights, strains = _USUAL * (1 + np.arange(len(suspects))), bias[:0], bias[:0]
         if len(suspects):
             of_sums, weights, strains = sums.stretched(suspects)
-            loads[:, at] += self._jacobian[first:].T @ of_sums
+            halves[at] += solution.halved(of_sums, first)
         last, of_leans = (
             np.arange(len(unknowns.kinds) - leans.shape[1], len(unknowns.kinds)),
             self._pull(leans),
         )
-        loads[:, last] += self._jacobian.T @ of_leans
-        moves = solution.sigma.times(loads)
-        information = offsets.T @ pulls - (loads.T @ moves)[:-1, :-1]
-        scores = (self._jacobian.T @ force @ moves)[:-1] - force[:first] @ offsets
+        halves[last] += solution.halved(of_leans)
+        information = offsets.T @ pulls - halves @ halves.T
+        scores = halves @ shared[2] - force[:first] @ offsets
         information[0, 0] += lengths @ of_tables
         scores[0] -= lengths @ force
         for pair in (at, at), (0 * at, at), (at, 0 * at):
@@ -200,7 +198,7 @@ class Miscalibration:
         scores[last] -= force @ leans
         if (later := _of_hindsights(solution, flaws[:, 0]) * self._used).any():
             of_stretch = np.flatnonzero(unknowns.kinds == _STRETCH)
-            scores[of_stretch] -= self._jacobian.T @ later @ moves[:, of_stretch]
+            scores[of_stretch] -= halves[of_stretch] @ solution.halved(later[:, None])[0]
             scores[0] += lengths @ later
         noise = max(noise, owned.lasting)  # Its slow swings would pass for errors.
         self._seen = _Seen(
@@ -210,12 +208,16 @@ class Miscalibration:
             np.isin(robots, _unfitted(problem, owned)),
             owned.is_sure or bool(stretched),
         )
+        # By slot: how far the errors that rest on owners' words have moved the solution.
         if solution.calibrated is not None and not (self._noisy or self._excess.any() or stretched):
-            moves[:, -1] = _moved_from(solution.calibrated, solution)
+            self.stated = _moved_from(solution.calibrated, solution)
+        else:
+            self.stated = solution.sigma.coloured(shared[1:2].T.copy())[:, 0]
         self._stated, self._offsets, self._row_bias = stated, offsets, flaws[:, 0]
-        self._slopes, self._noise, self._authors = moves, noise, sums.authors
+        self._halves, self._noise, self._authors = halves, noise, sums.authors
         self._summed_at = dict(zip(suspects.tolist(), at.tolist(), strict=True))
         means, root = (with_places and self._tried(ints(()))) or _posterior(self._seen)
+        root = root[:, root.any(axis=0)]
         self._force, self._taken = force, np.append(offsets @ means, lengths[first:] * means[0])
         is_tested = lineariser.verticals and (problem.anchor[solution.inside] == 0).sum() > 1
         self._lean = lean = self._leaning(0).shown() if is_tested else None
@@ -226,8 +228,10 @@ class Miscalibration:
             (np.abs(means) > _leeway(owned.eras, unknowns)).any()
         )  # Beyond owners' own doubt.
         # By slot: how far that has moved the solution, and then a root of the covariance of that.
-        self.moves = np.column_stack([moves @ np.append(means, 1), moves[:, :-1] @ root])
-        self.stated = moves[:, -1].copy()  # The part of the first that rests on owners' words.
+        self.moves = self.stated[:, None]
+        if means.any() or root.size:
+            self.moves = solution.sigma.coloured(halves.T @ np.column_stack([means, root]))
+            self.moves[:, 0] += self.stated
         if lean:
             self.is_inferred = self.is_unvouched = True
             self.moves = np.hstack(
@@ -242,6 +246,15 @@ class Miscalibration:
         if late:
             loads = np.column_stack([_lag_against_priors(solution, each) for each in late])
             self.moves = np.hstack([self.moves, solution.sigma.times(loads)])
+
+    @cached_property
+    def _jacobian(self) -> csr_array:
+        return self._solution.lineariser.sparse(self._solution.jacobian, np.arange(len(self._used)))
+
+    @cached_property
+    def _slopes(self) -> Floats:
+        """By slot: how far each unknown would move the solution, and last what owners state."""
+        return np.column_stack([self._solution.sigma.coloured(self._halves.T.copy()), self.stated])
 
     @property
     def leans(self) -> bool:
@@ -595,8 +608,8 @@ def common_correction(problem: Problem) -> Correction | None:
 def unstated_noise(problem: Problem, is_jitter_noise: bool) -> dict[int, float]:
     """By claim, its steps' variance beyond the stated. Path with no estimate takes its owner's next."""
     found, later = dict[int, float](), dict[int, float]()
-    for n, claim in reversed([*enumerate(problem.claims)]):
-        if (own := claim.calibration) and claim.factor:
+    for n in reversed([n for n, claim in enumerate(problem.claims) if claim.calibration]):
+        if (own := (claim := problem.claims[n]).calibration) and claim.factor:
             robot, variance = claim.factor.anchor[0], max(own.variance, own.jitter * is_jitter_noise)
             if len(own.errors):
                 is_blind = own.yaw_sigma == variance == 1

@@ -7,12 +7,14 @@ that the errors in the rest are real too.
 
 from statistics import median_high
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from driftmap.gaussian import tables
 from driftmap.gaussian.calibration import Calibration, likely_errors
 from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.ragged import ints, joined, runs
 from driftmap.gaussian.table import FLAW_COLUMNS
 from driftmap.model.arrays import Floats
 
@@ -32,7 +34,16 @@ class Admitted(NamedTuple):
         return median_high([max(era.lasting for era in own) for own in self.eras.values()] or [1])
 
 
+_KNOWN = WeakKeyDictionary[Problem, Admitted]()
+
+
 def admitted(problem: Problem) -> Admitted:
+    if problem not in _KNOWN:
+        _KNOWN[problem] = _admitted(problem)
+    return _KNOWN[problem]
+
+
+def _admitted(problem: Problem) -> Admitted:
     flaws, eras, held = _flaws(problem), eras_of(problem), tables.diagonal(problem.tables.upper)
     of_sums = flaws[:, 2].sum() / held.sum() if held.sum() > 0 else 0.0
     of_raw = sum(any(each.is_sure for each in own) for own in eras.values()) / max(len(eras), 1)
@@ -45,9 +56,8 @@ def admitted(problem: Problem) -> Admitted:
 
 def _flaws(problem: Problem) -> Floats:
     flaws = np.zeros((problem.row_start[-1], FLAW_COLUMNS))
-    for at in np.flatnonzero(problem.is_table).tolist():
-        if (table := problem.claims[at].table) and table.flaws is not None:
-            flaws[problem.row_start[at] : problem.row_start[at + 1]] = table.flaws
+    stated = {n: x.table.flaws for n, x in enumerate(problem.claims) if x.table and x.table.flaws is not None}
+    flaws[runs(problem.row_start, ints(stated))] = joined(stated.values()).reshape(-1, FLAW_COLUMNS)
     return flaws
 
 

@@ -5,6 +5,7 @@ that face every way, and it counts only if no other fits nearly as well.
 """
 
 from collections.abc import Callable
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -83,7 +84,13 @@ def as_seen(solution: Solution, ends: list[Ints], points: Floats) -> tuple[Float
 
 def is_partial(survey: Factor) -> bool:
     """Whether it gives no point, as one of plan or height alone."""
-    return bool(np.linalg.matrix_rank(survey.root, tol=1 / APART_M) < survey.root.shape[1])
+    return _rank(np.asarray(survey.root, float).tobytes(), *survey.root.shape) < survey.root.shape[1]
+
+
+@lru_cache(maxsize=256)
+def _rank(root: bytes, *shape: int) -> int:
+    """Every solve asks about every survey, and most have the same sigmas."""
+    return int(np.linalg.matrix_rank(np.frombuffer(root).reshape(shape), tol=1 / APART_M))
 
 
 def as_surveyed(group: Group, surveys: list[Factor], points: Floats) -> Floats:
