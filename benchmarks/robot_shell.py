@@ -160,7 +160,7 @@ def start_robots(folder, ports):
             engine="__main__:StandIn",
             http_port=port,
             udp_port=addresses[i][1],
-            peers={peer: address for peer, address in enumerate(addresses) if peer != i},
+            peers={peer: [address] for peer, address in enumerate(addresses) if peer != i},
         )
         process = multiprocessing.Process(target=serve, args=(settings,), daemon=True)
         process.start()

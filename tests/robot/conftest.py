@@ -78,7 +78,7 @@ def robot(launch):
 def pair(free_address, launch):
     """Two robots with no relay, each given the other's UDP address."""
     addresses = [free_address(), free_address()]
-    robots = [launch(i, udp_port=addresses[i][1], peers={1 - i: addresses[1 - i]}) for i in (0, 1)]
+    robots = [launch(i, udp_port=addresses[i][1], peers={1 - i: [addresses[1 - i]]}) for i in (0, 1)]
     for real in robots:
         real.status_when(lambda status: status.peers)
     return robots

@@ -270,13 +270,13 @@ def test_a_robot_whose_archive_is_damaged_while_it_runs_starts_again_without_it(
             archive.put(Held(record, 1, 63 * (i + 1)))
         archive.advance((5, 1), 63 * len(records))
     addresses = [free_address(), free_address()]
-    robot = launch(0, udp_port=addresses[0][1], peers={1: addresses[1]})
+    robot = launch(0, udp_port=addresses[0][1], peers={1: [addresses[1]]})
     robot.client.post(drive(10))
     life = robot.client.status().belief_version.split(":")[0]
     with path.open("r+b") as file:
         file.seek(4096)
         file.write(b"\xa5" * (path.stat().st_size - 4096))
-    launch(1, udp_port=addresses[1][1], peers={0: addresses[0]})  # It asks for the records.
+    launch(1, udp_port=addresses[1][1], peers={0: [addresses[0]]})  # It asks for the records.
     status = robot.status_when(lambda status: status.peers and not status.belief_version.startswith(life))
     assert (status.acknowledged, robot.process.poll()) == (9, None)
     (said,), (damage,) = robot.errors.read_text().splitlines(), status.links["archive_damage"]

@@ -43,6 +43,9 @@ def robot(
     from driftmap.robot.process import serve
     from driftmap.robot.settings import Settings
 
+    peers: dict[int, list[tuple[str, int]]] = {}
+    for number, address in map(_peer_from, peer or ()):
+        peers.setdefault(number, []).append(address)
     settings = Settings(
         robot=robot_id,
         folder=str(folder),
@@ -50,7 +53,7 @@ def robot(
         host=host,
         http_port=port,
         udp_port=port,
-        peers=dict(map(_peer_from, peer or ())),
+        peers=peers,
         fleet_key=options.fleet_key_from(key_file),
         shared_channel=shared_channel,
         is_relay=relay,

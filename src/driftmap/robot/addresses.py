@@ -7,14 +7,17 @@ the robot is heard elsewhere, or a new life of it.
 """
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from driftmap.exchange.links.greeter import Sender, carries_no_news
 from driftmap.model.answers import Refused
+from driftmap.robot.directory import text_of
 from driftmap.robot.settings import Address
 
 FORGET_AFTER_S = 30.0  # Three keep-alives of the idlest session.
 MOST_ADDRESSES = 4  # Of each kind, for one robot.
+# Linux holds a datagram for an absent address for 3 s, and charges it to the socket, which then drops news.
+MOST_SILENT = 16  # Of the peers that were not heard lately, so many are sent to at once, in turn.
 _LOG = logging.getLogger(__name__)
 MOST_REFUSED = 16  # Anybody can send what is refused.
 _FOREIGN = "it has another fleet key, or another release"
@@ -26,13 +29,14 @@ _Heard = dict[int, dict[Address, float]]  # By robot and address: when last. The
 class AddressBook:
     """`named` has the peers that the robot was started with, and may change as their names are looked up."""
 
-    def __init__(self, robot: int, named: Mapping[int, Address]) -> None:
+    def __init__(self, robot: int, named: Mapping[int, Collection[Address]]) -> None:
         self._robot, self._named = robot, named
         self._claimed: _Heard = {}
         self._proved: _Heard = {}
         self._lives: dict[int, tuple[int | None, int]] = {}  # Of the last two sessions with each robot.
         self._refused: dict[Address, tuple[float, Refused]] = {}
         self._welcomed: set[Sender] = set()
+        self._turn = 0
 
     def hear(self, sender: Sender, address: Address, now_s: float) -> None:
         robot = sender.robot
@@ -59,28 +63,35 @@ class AddressBook:
     def destinations(self, to: int | None, datagram: bytes, now_s: float) -> set[Address]:
         """Of a datagram for one robot, or for all."""
         is_greeting, found = carries_no_news(datagram), set[Address]()
-        for robot in {*self._named, *self._claimed, *self._proved} if to is None else [to]:
+        for robot in self._audience(is_greeting, now_s) if to is None else [to]:
             found.update(proved := self._proved.get(robot, {}))
             if is_greeting:
                 found |= _recent(self._claimed.get(robot, {}), now_s)
-            if robot in self._named and (is_greeting or not proved):
-                found.add(self._named[robot])
+            if is_greeting or not proved:
+                found.update(self._named.get(robot, ()))
         return found
+
+    def _audience(self, is_greeting: bool, now_s: float) -> set[int]:
+        """All that were heard lately. A greeting also goes to a few of the others."""
+        heard = {x for some in (self._claimed, self._proved) for x in some if _recent(some[x], now_s)}
+        silent = sorted({*self._named, *self._proved} - heard - {self._robot})
+        if len(silent) <= MOST_SILENT:
+            return heard.union(silent)
+        if not is_greeting:
+            return heard
+        self._turn = (self._turn + MOST_SILENT) % len(silent)
+        return heard.union((2 * silent)[self._turn : self._turn + MOST_SILENT])
 
     def refused(self, now_s: float) -> list[Refused]:
         return [entry for at_s, entry in self._refused.values() if now_s < at_s + FORGET_AFTER_S]
 
-    def trouble(self, has_peers: bool, now_s: float) -> str:
-        """Why it is without a peer that it might have. One that is refused is told nothing by the other."""
-        reasons = [f"it refuses robot {x.robot} at {x.address}: {x.why}" for x in self.refused(now_s)[-3:]]
-        if not has_peers and (named := [x for x in sorted(self._named.items()) if x[0] != self._robot]):
-            some = ", ".join(f"robot {robot} at {_text(address)}" for robot, address in named[:3])
-            causes = "it may be down or out of range, or have another fleet key or release"
-            reasons.append(f"it has no link to {some}{' or the others' * (len(named) > 3)}: {causes}")
-        return "; ".join(reasons)
+    def trouble(self, now_s: float) -> str:
+        """Whom it refuses. One that is refused is told nothing by the other."""
+        last = self.refused(now_s)[-3:]
+        return "; ".join(f"it refuses robot {x.robot} at {x.address}: {x.why}" for x in last)
 
     def _refuse(self, robot: int, address: Address, why: str, now_s: float) -> None:
-        entry, listed = Refused(robot, _text(address), why), self.refused(now_s)
+        entry, listed = Refused(robot, text_of(address), why), self.refused(now_s)
         if entry.address not in (x.address for x in listed) and len(listed) < MOST_REFUSED:
             _LOG.info("robot %s at %s is refused: %s", robot, entry.address, why)
         self._refused.pop(address, None)
@@ -91,8 +102,3 @@ class AddressBook:
 
 def _recent(heard: Mapping[Address, float], now_s: float) -> set[Address]:
     return {address for address, at_s in heard.items() if now_s < at_s + FORGET_AFTER_S}
-
-
-def _text(address: Address) -> str:
-    host, port = address
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

@@ -6,7 +6,7 @@ import secrets
 import signal
 import socket
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -22,17 +22,17 @@ from driftmap.robot.api.guard import Guard
 from driftmap.robot.api.server import Gate
 from driftmap.robot.back import Back
 from driftmap.robot.boot import boot
+from driftmap.robot.directory import Directory, for_socket, looked_up
 from driftmap.robot.errors import Refusal
 from driftmap.robot.failures import Failures
 from driftmap.robot.heap import tune_memory
-from driftmap.robot.settings import Address, Listening, Settings
+from driftmap.robot.settings import Listening, Settings
 from driftmap.robot.sqlite_disk import SqliteDisk
 from driftmap.robot.turns import TurnTakingSelector
 from driftmap.robot.worker import BackThread, Worker
 from driftmap.system.clock import Clock
 
 UDP_BUFFER_BYTES = 2**20
-LOOK_UP_S = 10.0  # A peer that is given by name may come back at another address.
 # A robot whose engine has failed starts again from its disk after this long. The wait doubles each time.
 FIRST_REVIVAL_S, LAST_REVIVAL_S = 5.0, 600.0
 
@@ -123,10 +123,10 @@ class _Process:
         udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, UDP_BUFFER_BYTES)
         peers = None
         if settings.relay is None:
-            peers = {peer: _resolved(address, udp) for peer, address in settings.peers.items()}
-            opened.callback(asyncio.create_task(_follow(settings.peers, peers, udp)).cancel)
+            peers = Directory(settings.peers, udp)
+            opened.callback(asyncio.create_task(peers.follow()).cancel)
         else:
-            udp.connect(_resolved(settings.relay, udp))
+            udp.connect(for_socket(looked_up(settings.relay, udp.family)))
         factory = await thread.run(partial(engine_named, settings.engine))
         of_life = opened.enter_context(ExitStack())
         listening = Listening(_url(settings.host, http_port), http_port, udp.getsockname()[1])
@@ -141,7 +141,7 @@ class _Process:
         thread: BackThread,
         factory: EngineFactory,
         udp: socket.socket,
-        peers: Mapping[int, Address] | None,
+        peers: Directory | None,
         listening: Listening,
         opened: ExitStack,
     ) -> NoReturn:
@@ -190,32 +190,12 @@ def _bound(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
         if sys.platform != "linux":  # Elsewhere this is what lets a robot bind the port reserved for it.
             bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
     try:
-        bound.bind((host, port))
+        bound.bind(for_socket((host, port)))
     except (OSError, OverflowError) as error:
         bound.close()
         raise InputError(f"cannot listen on {host} port {port}: {error}") from None
     bound.setblocking(False)
     return bound
-
-
-async def _follow(given: Mapping[int, Address], found: dict[int, Address], udp: socket.socket) -> None:
-    names = {peer: address for peer, address in given.items() if tuple(address) != found[peer]}
-    while names:
-        await asyncio.sleep(LOOK_UP_S)
-        for peer, address in names.items():
-            with suppress(InputError):
-                found[peer] = await asyncio.to_thread(_resolved, address, udp)
-
-
-def _resolved(address: Address, udp: socket.socket) -> Address:
-    """A look-up at every send would block the event loop."""
-    host, port = address
-    if not 0 < port < 2**16:
-        raise InputError(f"the port of {host} must be from 1 to 65535, not {port}")
-    try:
-        return str(socket.getaddrinfo(host, port, udp.family, udp.type)[0][4][0]), port
-    except (OSError, UnicodeError) as error:
-        raise InputError(f"cannot find the address of {host}: {error}") from None
 
 
 def _url(host: str, port: int) -> str:

@@ -19,7 +19,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     udp_port: int = 0
     # The radio is the simulator's or, for a robot run alone, its peers' UDP addresses by id.
     relay: Address | None = None
-    peers: dict[int, Address] = {}
+    peers: dict[int, list[Address]] = {}
     # Signs datagrams. Off loopback it is required, and HTTP calls must carry it as a bearer token.
     fleet_key: str = ""
     shared_channel: bool = False  # Its radio takes turns on the air with all in range.

@@ -14,7 +14,7 @@ import socket
 import struct
 import sys
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -23,6 +23,7 @@ from driftmap.exchange import DamagedArchiveError
 from driftmap.model.answers import Status
 from driftmap.radio import envelope
 from driftmap.robot.addresses import AddressBook
+from driftmap.robot.directory import Directory, for_socket, from_socket
 from driftmap.robot.front import Front
 from driftmap.robot.settings import Address
 from driftmap.robot.syncing import Loans
@@ -42,7 +43,7 @@ class Radio:
         self,
         front: Front,
         udp: socket.socket,
-        peers: Mapping[int, Address] | None,
+        peers: Directory | None,
         clock: Clock,
         after_poll: Callable[[], None],
         on_damage: Callable[[Exception], None],
@@ -53,7 +54,7 @@ class Radio:
         self._loop, self._loans = asyncio.get_running_loop(), loans
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
-        self._book = AddressBook(front.robot, peers or {})
+        self._book = AddressBook(front.robot, peers.found if peers else {})
         self._gathering = False
         self._drained_s = -math.inf
         self._can_gather = peers is None or _KERNEL_STAMPS
@@ -70,7 +71,8 @@ class Radio:
     def explained(self, status: Status) -> Status:
         """With whom the robot refuses, and if nothing else is amiss, why it may lack a peer."""
         now_s = self._clock.steady_s
-        reason = status.reason or self._book.trouble(bool(status.peers), now_s)
+        unlinked = self._peers.trouble(status.robot) if self._peers and not status.peers else ""
+        reason = status.reason or "; ".join(filter(None, [self._book.trouble(now_s), unlinked]))
         return msgspec.structs.replace(status, refused=self._book.refused(now_s), reason=reason)
 
     def pump(self) -> None:
@@ -129,7 +131,7 @@ class Radio:
         if stamps:  # By the wall clock.
             seconds, microseconds = _TIMEVAL.unpack(stamps[0][2])
             arrived_s = seconds + microseconds / 1e6 + self._clock.steady_s - time.time()
-        return [(0, None, datagram, arrived_s)], address[:2]
+        return [(0, None, datagram, arrived_s)], from_socket(address)
 
     def _set_gathering(self, gathering: bool) -> None:
         if gathering and not self._gathering:
@@ -154,5 +156,10 @@ class Radio:
                 self._send_to(address, datagram)
 
     def _send_to(self, address: Address, datagram: bytes) -> None:
-        with suppress(OSError):
-            self._udp.sendto(datagram, address)
+        failure = None
+        try:
+            self._udp.sendto(datagram, for_socket(address))
+        except OSError as error:
+            failure = error
+        if self._peers:
+            self._peers.note_send(address, failure)
