@@ -80,12 +80,21 @@ class Drive:
         ]
 
 
-def write_bag(path, messages, storage="mcap", compression=None):
-    """`storage` is ros1, mcap or sqlite3."""
-    is_ros1 = storage == "ros1"
+def store_of(is_ros1=False):
     store = get_typestore(Stores.ROS1_NOETIC if is_ros1 else Stores.ROS2_HUMBLE)
     for name in TYPES.keys() - store.types.keys():
         store.register(get_types_from_msg(TYPES[name], name))
+    return store
+
+
+def in_order(messages):
+    return sorted(messages, key=lambda each: each.t + each.late_s)
+
+
+def write_bag(path, messages, storage="mcap", compression=None):
+    """`storage` is ros1, mcap or sqlite3."""
+    is_ros1 = storage == "ros1"
+    store = store_of(is_ros1)
     if is_ros1:
         bag = rosbag1.Writer(path)
         if compression:
@@ -96,7 +105,7 @@ def write_bag(path, messages, storage="mcap", compression=None):
             bag.set_compression(rosbag2.CompressionMode[compression.upper()], rosbag2.CompressionFormat.ZSTD)
     with bag:
         connections = {}
-        for each in sorted(messages, key=lambda each: each.t + each.late_s):
+        for each in in_order(messages):
             kind = (message := built(store, each, is_ros1)).__msgtype__
             if each.topic not in connections:
                 connections[each.topic] = bag.add_connection(each.topic, kind, typestore=store)

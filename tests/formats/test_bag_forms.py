@@ -196,15 +196,10 @@ def test_a_detectors_type_with_no_definition_is_named(tmp_path):
     assert read(bag) == read(write_bag(tmp_path / "plain", Drive(0).messages()))
 
 
-def test_a_part_that_its_recorder_never_finished_is_named_with_its_cure(tmp_path):
-    file = next(write_bag(tmp_path / "a", Drive(0).messages()).glob("*.mcap"))
-    file.write_bytes(file.read_bytes()[:-500])
-    with pytest.raises(InputError, match=r"a\w*\.mcap .* `mcap recover`"):
-        read(tmp_path / "a")
-    (folder := tmp_path / "b").mkdir()
-    (as_split_ros1(folder, Drive(0).messages(), None) / "loader_11.bag.active").touch()
+def test_an_unfinished_ros_1_part_is_named_with_its_cure(tmp_path):
+    (as_split_ros1(tmp_path, Drive(0).messages(), None) / "loader_11.bag.active").write_text("#ROSBAG V2.0\n")
     with pytest.raises(InputError, match=r"loader_11\.bag\.active .* `rosbag reindex`"):
-        read(folder)
+        read(tmp_path)
 
 
 def test_compressed_messages_need_no_metadata(tmp_path):

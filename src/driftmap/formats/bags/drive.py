@@ -1,7 +1,7 @@
 """One robot's drive, from its bag: the path by odometry, and each sighting in the odometry's frame."""
 
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import product
 
 import numpy as np
@@ -29,6 +29,7 @@ from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
 _LEAST_SIGMA_M = 0.02  # A camera repeats some of its error, which no scatter shows.
+_NO_SCATTER = np.empty((0, 5))
 _Z_DOWN, _OPTICAL = np.array([0, 0, 0, 1.0, 0, 0, 0]), np.array([0, 0, 0, -0.5, 0.5, -0.5, 0.5])
 # By a word in its name, a frame's pose in one whose x is ahead and whose z is up.
 _AXES = {"ned": _Z_DOWN, "frd": _Z_DOWN, "optical": _OPTICAL}
@@ -39,6 +40,7 @@ class Drive:
     frames: tuple[str, str]  # The odometry's: where it is fixed, and what moves.
     stretches: list[Stretch]
     sightings: list[Seen]
+    turn: Floats = field(default_factory=SPACE.identity)  # The fixed frame's pose in that of these poses.
 
     @property
     def poses(self) -> Floats:
@@ -79,17 +81,17 @@ class Drive:
             )
 
         sightings = [seen._replace(points=SPACE.from_local(fixed, seen.points)) for seen in self.sightings]
-        return replace(self, stretches=list(map(turned, self.stretches)), sightings=sightings)
+        return replace(self, stretches=list(map(turned, self.stretches)), sightings=sightings, turn=fixed)
 
-    def sigmas_m(self, settings: Settings, note: Note) -> list[Floats]:
-        """Of its sightings."""
+    def sigmas_m(self, settings: Settings, note: Note, earlier: Floats = _NO_SCATTER) -> list[Floats]:
+        """Of its sightings. `earlier` is the `scatter` of others by the same sensors."""
         if settings.sigma_m is not None:
             return [np.full(len(seen.points), settings.sigma_m) for seen in self.sightings]
         if not self.sightings:
             return []
         ranges_m = [np.linalg.norm(seen.from_base, axis=1) for seen in self.sightings]
-        errors = np.vstack([self._errors_of(seen) for seen in self.sightings])
-        growth = growth_of(errors, np.hstack([(x[1:] + x[:-1]) / 2 for x in ranges_m]), _LEAST_SIGMA_M)
+        scatter = np.vstack([earlier, self.scatter()])
+        growth = growth_of(scatter[:, 2:], scatter[:, 1], _LEAST_SIGMA_M)
         shown_m = [np.sqrt(np.polyval(growth, x**2)).round(3).clip(_LEAST_SIGMA_M) for x in ranges_m]
         if not all(is_variance(seen.variances).all() for seen in self.sightings):
             ends = dict.fromkeys(f"{end(np.hstack(shown_m)):g}" for end in (np.min, np.max))
@@ -97,6 +99,14 @@ class Drive:
             note(f"tags state no noise, so by their scatter it is {' to '.join(ends)} m; {advice}")
         pairs = zip(self.sightings, shown_m, strict=True)
         return [np.sqrt(np.where(is_variance(x.variances), x.variances, shown**2)) for x, shown in pairs]
+
+    def scatter(self) -> Floats:
+        """A row for each look at a tag but the first: its time, its range, and its three errors."""
+        rows = [_NO_SCATTER]
+        for seen in self.sightings:
+            ranges_m = np.linalg.norm(seen.from_base, axis=1)
+            rows.append(np.c_[seen.rows[1:, TIME], (ranges_m[1:] + ranges_m[:-1]) / 2, self._errors_of(seen)])
+        return np.vstack(rows)
 
     def _errors_of(self, seen: Seen) -> Floats:
         """From each look to the next: along the line of sight, and on two axes across it."""
@@ -146,7 +156,8 @@ def _body_of(contents: Contents, base: str, fixed: str, settings: Settings) -> B
     return body
 
 
-def drive_of(contents: Contents, settings: Settings, note: Note) -> Drive:
+def drive_of(contents: Contents, settings: Settings, note: Note, is_whole: bool = True) -> Drive:
+    """A part of a drive may well have no tags."""
     contents = of_one_robot(contents)
     fixed, base, odometry = find_odometry(contents, settings, note)
     require_rotations(odometry, "the odometry")
@@ -169,12 +180,12 @@ def drive_of(contents: Contents, settings: Settings, note: Note) -> Drive:
     require_true_mounts([seen for seen in sightings if seen.stream.parent != body.odom], stretches)
     require_one_numbering(sightings, detections, stretches)
     sightings = each_once(sightings, body)
-    if detections and not sightings:
+    if is_whole and detections and not sightings:
         raise InputError(
             "no detection has a position while there is odometry. A camera that is not calibrated gives "
             "every tag at (0, 0, 0); set tags=none to read the odometry alone"
         )
-    if not (contents.detections or named) and settings.tags != "none":
+    if is_whole and not (contents.detections or named) and settings.tags != "none":
         if settings.tags:
             children = ", ".join(sorted({stream.child for stream in contents.transforms})) or "none"
             advice = rf"Set tags=none, or tag_frames to a pattern like dock_(\d+) for: {children}"

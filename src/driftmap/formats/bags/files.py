@@ -1,6 +1,7 @@
 """Which paths are bags, and which files make up one."""
 
 import re
+from itertools import filterfalse
 from pathlib import Path
 
 from driftmap.formats.text import in_natural_order, suffix_of
@@ -33,7 +34,7 @@ def write_ahead_file(file: Path) -> Path:
 
 def unlisted_parts(folder: Path) -> list[Path]:
     """The files of a split bag that no metadata lists. A recorder's names for them differ only in digits."""
-    for file in folder.glob("*.bag.active"):
+    for file in filterfalse(is_blank, folder.glob("*.bag.active")):
         raise InputError(f"{file.name} is unfinished; run `rosbag reindex` on it, and take off its .active")
     files = in_natural_order(filter(_is_part, folder.iterdir()))
     files = [file for file in files if not _is_replaced(file)]
@@ -46,8 +47,18 @@ def several_bags_error() -> InputError:
     return InputError("its files are several bags, and not the parts of one; name one bag for each robot")
 
 
+def is_blank(file: Path) -> bool:
+    """A power cut leaves a new file with no bytes, or with zeros."""
+    with file.open("rb") as opened:
+        return not any(block.strip(b"\0") for block in iter(lambda: opened.read(2**16), b""))
+
+
+def is_part_name(name: str) -> bool:
+    return bool(_PART.fullmatch(Path(name).name))
+
+
 def _is_part(file: Path) -> bool:
-    return bool(_PART.fullmatch(file.name)) and file.is_file()
+    return is_part_name(file.name) and file.is_file()
 
 
 def _is_replaced(file: Path) -> bool:

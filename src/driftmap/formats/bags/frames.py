@@ -6,16 +6,11 @@ from collections.abc import Callable, Collection, Mapping
 import numpy as np
 
 from driftmap.formats.bags.messages import ORDER, POSE, TIME, Row, Stream
-from driftmap.formats.bags.settings import SPACE
+from driftmap.formats.bags.settings import SPACE, is_called
 from driftmap.formats.bags.tracks import Track, is_pose, require_rotations
 from driftmap.model.arrays import Floats
 
 _FIXED_IN_THE_WORLD = "odom", "map", "world", "earth"  # By convention.
-
-
-def is_called(frame: str, name: str) -> bool:
-    """With any robot's prefix."""
-    return f"/{frame}".endswith(f"/{name.lstrip('/')}")
 
 
 class Body:
@@ -29,6 +24,7 @@ class Body:
         self._rows: dict[str, Floats] = {}
         self._streams: dict[str, Stream] = {}
         self._remounts: dict[str, Floats] = {}  # By bolted frame: poses, each of which holds until the next.
+        self._tracks: dict[tuple[str, object], Track | None] = {}  # By frame and period, if it moves.
         # A frame that is given two parents has the one that it is given more often.
         for stream, listed in sorted(transforms.items(), key=lambda item: len(item[1])):
             if (is_given := is_pose(rows := np.array(listed))).any():
@@ -47,7 +43,7 @@ class Body:
     def remounted(self, frame: str, mounts: Floats) -> "Body":
         """The same, if each of those holds from when it was published, and not the last for the whole bag."""
         body = copy.copy(self)
-        body._remounts = self._remounts | {frame: mounts}
+        body._remounts, body._tracks = self._remounts | {frame: mounts}, {}
         return body
 
     @property
@@ -98,11 +94,14 @@ class Body:
         poses, line = np.tile(SPACE.identity(), (len(seen), 1)), self._ancestry(frame)
         for name in line[: line.index(top)]:
             rows = self._remounts.get(name, self._rows[name])
-            require_rotations(rows, f"the transform to {name}")
-            if self._moves(name):
-                own = Track.of(on_the_clock(rows)).at(seen[:, TIME])
+            if (key := (name, on_the_clock)) not in self._tracks:
+                require_rotations(rows, f"the transform to {name}")
+                self._tracks[key] = Track.of(on_the_clock(rows)) if self._moves(name) else None
+            if (track := self._tracks[key]) is not None:
+                own = track.at(seen[:, TIME])
             else:
-                own = SPACE.normalised(rows[(rows[:, ORDER].searchsorted(seen[:, ORDER]) - 1).clip(0), POSE])
+                at = rows[:, ORDER].searchsorted(seen[:, ORDER]) - 1 if name in self._remounts else 0
+                own = SPACE.normalised(rows[np.maximum(at, 0), POSE])
             poses = SPACE.compose(own, poses)
         return poses
 

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from driftmap.formats.bags.settings import Settings, number_of
+from driftmap.formats.bags.settings import Note, Settings, is_called, number_of
 from driftmap.formats.bags.variances import of_a_position, of_speeds
 from driftmap.model.errors import InputError
 
@@ -43,25 +43,37 @@ class Contents:
     detections: dict[Stream, list[Row]] = field(default_factory=lambda: defaultdict(list))
 
 
-def contents_of(path: Path, settings: Settings) -> Contents:
+def contents_of(path: Path, settings: Settings, note: Note) -> Contents:
     try:
         from driftmap.formats.bags.storage import opened
     except ImportError:
-        raise InputError("a ROS bag needs driftmap's extra `bags`: pip install -U rosbags") from None
-    with opened(path) as bag:
-        reader = _Reader({name: topic.kind for name, topic in bag.topics.items()}, settings)
+        raise InputError("a ROS bag needs driftmap's extra `bags`: pip install -U rosbags mcap") from None
+    with opened(path, note) as bag:
+        reader = Reader({name: topic.kind for name, topic in bag.topics.items()}, settings)
         for order, (topic, logged_s, message) in enumerate(bag.messages(reader.wanted())):
             reader.take(topic, (order, logged_s), message)
     return reader.contents
 
 
-class _Reader:
+def may_be_read(topic: str, kind: str, settings: Settings) -> bool:
+    """Whether a reader could want it, whatever other topics there come to be."""
+    if kind == _ODOMETRY:
+        return is_called(topic, settings.odometry or topic)
+    return kind in _TRANSFORMS or any(is_called(topic, name) for name in settings.tag_topics())
+
+
+def is_static(topic: str) -> bool:
+    return topic.endswith("tf_static")
+
+
+class Reader:
+    """Takes the messages of topics with those types, in turn."""
+
     def __init__(self, topics: Mapping[str, str], settings: Settings) -> None:
         self._settings, self._topics, self._tag_frame = settings, topics, re.compile(settings.tag_frames)
-        names = [name.strip() for name in settings.tags.split(",") if name.strip() not in ("", "none")]
-        self.contents = Contents(
-            dict(topics), self._odometry_topic(), {self._named("tags", name) for name in names}
-        )
+        odometry_topic = self._odometry_topic()
+        tag_topics = {self._named("tags", name) for name in settings.tag_topics()}
+        self.contents = Contents(dict(topics), odometry_topic, tag_topics)
 
     def wanted(self) -> list[str]:
         named = self.contents.odometry_topic, *self.contents.tag_topics
@@ -87,7 +99,7 @@ class _Reader:
         pose = _pose(message.transform.translation, message.transform.rotation)
         row = *self._times(arrival, message.header), *pose, *_NO_VARIANCES
         tag = self._tag_frame.fullmatch(stream.child)
-        if topic.endswith("tf_static"):
+        if is_static(topic):
             self.contents.transforms[stream] = [row]
             self.contents.mounts[stream].append(row)
         elif not (tag and tag[1]):
@@ -112,7 +124,7 @@ class _Reader:
 
     def _named(self, setting: str, name: str) -> str:
         """That topic or, as each robot may have a namespace, the only one that ends so."""
-        found = [topic for topic in self._topics if f"/{topic}".endswith(f"/{name.lstrip('/')}")]
+        found = [topic for topic in self._topics if is_called(topic, name)]
         found = [topic for topic in found if _frame(topic) == _frame(name)] or found
         if len(found) != 1:
             topics = ", ".join(found or self._topics)

@@ -1,16 +1,16 @@
 """A bag's odometry, as the stretches in which it is unbroken, with each message's noise."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import pairwise, permutations
 from typing import NamedTuple
 
 import numpy as np
 from scipy.ndimage import rank_filter
 
-from driftmap.formats.bags.frames import is_called
 from driftmap.formats.bags.jitter import step_errors
-from driftmap.formats.bags.messages import ORDER, POSE, POSITION, TIME, VARIANCES, Contents, Stream
-from driftmap.formats.bags.settings import SPACE, Note, Settings
+from driftmap.formats.bags.messages import LOGGED, ORDER, POSE, POSITION, TIME, VARIANCES, Contents, Stream
+from driftmap.formats.bags.settings import SPACE, Note, Settings, is_called
 from driftmap.formats.bags.tracks import Track, by_time, is_pose, longest_silence_s
 from driftmap.formats.bags.variances import MOST_VARIANCE, is_variance
 from driftmap.formats.timeline import CLOCK_JUMP_S
@@ -41,6 +41,13 @@ class Period:
     def is_whole_bag(self) -> bool:
         return (self.first, self.stop) == (-np.inf, np.inf)
 
+    @cached_property
+    def clock(self) -> tuple[int, Floats, Floats]:
+        """The column that tells when a message came, and the odometry's own with its times, in that order."""
+        column = LOGGED if self.is_whole_bag else ORDER  # The times of logging may step with the stamps.
+        order = np.argsort(self.odometry[:, column])
+        return column, self.odometry[order, column], self.odometry[order, TIME]
+
     def among(self, rows: Floats) -> Floats:
         return rows[(self.first <= rows[:, ORDER]) & (rows[:, ORDER] < self.stop)]
 
@@ -50,6 +57,7 @@ class Stretch(NamedTuple):
 
     period: Period
     path: Track
+    orders: Floats  # Of its poses' messages.
     drifts: Floats  # By pose: the six sigmas after one second.
     is_stated: Bools  # Which of those the messages state.
     slow_s: float = 0.0  # What puts its times on the last stretch's clock.
@@ -104,7 +112,7 @@ def stretches_of(rows: Floats, settings: Settings, note: Note) -> list[Stretch]:
     stated = np.where(is_variance(rows[:, VARIANCES]), rows[:, VARIANCES], 0.0).max(axis=0)
     is_ever_sure = not _is_unsure(rows).all()
     stretches = [
-        Stretch(period, Track.of(part), *_drifts(part, stated, settings))
+        Stretch(period, Track.of(part), part[:, ORDER], *_drifts(part, stated, settings))
         for period in periods
         for part in _unbroken(by_time(period.odometry), is_ever_sure, settings, note)
     ]
@@ -166,7 +174,7 @@ def _leaps(rows: Floats) -> Bools:
     leaps, at = np.zeros(len(rows) - 1, bool), np.flatnonzero(is_pose(rows))
     if len(at) < 3:
         return leaps
-    times_s, poses = Track.of(rows)
+    times_s, poses, _ = Track.of(rows)
     parts = np.diff(poses[:, :3], axis=0), SPACE.difference(poses[:-1], poses[1:])[:, 3:]
     plain, unexplained = np.hypot(*(_surprises(times_s, moves) for moves in parts))
     # The third largest, since one wild message makes two.

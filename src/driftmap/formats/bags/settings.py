@@ -26,6 +26,11 @@ def number_of(name: str) -> int:
     return int(name) if name.isdecimal() else _FIRST_NAMED + zlib.crc32(name.rpartition("/")[2].encode())
 
 
+def is_called(frame_or_topic: str, name: str) -> bool:
+    """With any robot's prefix."""
+    return f"/{frame_or_topic}".endswith(f"/{name.lstrip('/')}")
+
+
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What is left out is found in the bag."""
 
@@ -42,6 +47,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sigma_m: Sigma | None = None
     odometry_sigma_m: Sigma | None = None  # These two are the drift in one second.
     odometry_sigma_rad: Sigma | None = None
+    surveys: str = ""  # A CSV file.
 
     @classmethod
     def of(cls, overrides: Mapping[str, object]) -> "Settings":
@@ -56,6 +62,9 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         except re.error as error:
             raise InputError(f"tag_frames is no regular expression: {error}") from None
         return settings
+
+    def tag_topics(self) -> list[str]:
+        return [name.strip() for name in self.tags.split(",") if name.strip() not in ("", "none")]
 
     def drift(self) -> Floats:
         """The odometry's six sigmas after one second, with NaN for those that are not given."""

@@ -65,11 +65,11 @@ def sightings_of(
     for sensor in {stream.parent for stream in detections}:
         rows = np.vstack([rows for stream, rows in detections.items() if stream.parent == sensor])
         _require_one_clock(_lags_in(rows, periods))
-    for stream, rows in _merged(detections):
+    for stream, rows, alike in _merged(detections):
         is_placed = np.isfinite(rows[:, POSITION]).all(axis=1) & rows[:, POSITION].any(axis=1)
         if not is_placed.all():
             note("detections with no position, as from a camera that is not calibrated, are left out")
-        stale = _sent_again(detections, stream, stretches[0].period.odometry[0, LOGGED])
+        stale = _sent_again((detections[x] for x in alike), stretches[0].period.odometry[0, LOGGED])
         in_period = {period: _on_the_clock(rows[is_placed], period) for period in periods}
         for number, (period, path, *_) in enumerate(stretches):
             seen = in_period[period]
@@ -102,11 +102,10 @@ def sightings_of(
                 yield Seen(stream, number, seen, points, from_base, mount).only(is_kept)
 
 
-def _sent_again(detections: Mapping[Stream, Floats], like: Stream, began_s: float) -> list[float]:
-    """The orders of that sensor's messages in which a timer only gave the tag's last pose a new stamp."""
+def _sent_again(streams: Iterable[Floats], began_s: float) -> list[float]:
+    """The orders of one sensor's messages in which a timer only gave one tag's last pose a new stamp."""
     stale = []
-    for stream in (x for x in detections if (x.parent, x.tags) == (like.parent, like.tags)):
-        rows = by_time(detections[stream])
+    for rows in map(by_time, streams):
         repeats = np.asarray(~np.diff(rows[:, POSE], axis=0).any(axis=1))
         is_older = repeats[:1].any() and rows[0, LOGGED] < began_s + _MOST_LATENCY_S  # Than the bag, perhaps.
         stale += rows[np.append(is_older, repeats), ORDER].tolist()
@@ -121,11 +120,14 @@ def require_one_numbering(
         return
     places: dict[tuple[tuple[int, ...], int], dict[str, Floats]] = defaultdict(dict)
     driven_m = [np.linalg.norm(np.diff(x.path.poses[:, :3], axis=0), axis=1).cumsum() for x in stretches]
+    of_tags: dict[tuple[int, ...], list[Stream]] = defaultdict(list)
+    for stream in detections:
+        of_tags[stream.tags].append(stream)
     for seen in sightings:
         along_m = np.interp(
             seen.rows[:, TIME], stretches[seen.stretch].path.times_s[1:], driven_m[seen.stretch]
         )
-        for stream in (stream for stream in detections if stream.tags == seen.stream.tags):
+        for stream in of_tags[seen.stream.tags]:
             if (is_its := np.isin(seen.rows[:, ORDER], detections[stream][:, ORDER])).any():
                 places[stream.tags, seen.stretch][stream.topic] = np.c_[along_m, seen.points][is_its]
     votes: dict[tuple[str, str], list[bool]] = defaultdict(list)
@@ -186,8 +188,8 @@ def _offsets(sensors: set[str], body: Body, settings: Settings) -> dict[str, Flo
     return dict.fromkeys(meant, offset)
 
 
-def _merged(detections: Mapping[Stream, Floats]) -> Iterator[tuple[Stream, Floats]]:
-    """By sensor and tag. A detection that came twice, or on two topics, is there once."""
+def _merged(detections: Mapping[Stream, Floats]) -> Iterator[tuple[Stream, Floats, list[Stream]]]:
+    """By sensor and tag, with its streams. A detection that came twice, or on two topics, is there once."""
     alike: dict[tuple[str, tuple[int, ...]], list[Stream]] = defaultdict(list)
     for stream in detections:
         alike[stream.parent, stream.tags].append(stream)
@@ -198,7 +200,8 @@ def _merged(detections: Mapping[Stream, Floats]) -> Iterator[tuple[Stream, Float
         for more in others:
             rows = np.vstack([rows, more[~_are_copies(more, more[:, POSITION], rows, rows[:, POSITION])]])
         said = np.column_stack([rows[:, STAMP], rows[:, POSITION]])
-        yield max(streams, key=lambda each: each.child), rows[np.sort(np.unique(said, True, axis=0)[1])]
+        once = rows[np.sort(np.unique(said, True, axis=0)[1])]
+        yield max(streams, key=lambda each: each.child), once, streams
 
 
 def two_tags_error(*frames: str, number: int) -> InputError:
@@ -207,11 +210,8 @@ def two_tags_error(*frames: str, number: int) -> InputError:
 
 def _lags_s(rows: Floats, period: Period) -> Floats:
     """How far each row's time is behind that of the odometry that came with it. It is NaN where none did."""
-    arrival = LOGGED if period.is_whole_bag else ORDER  # The times of logging may step with the stamps.
-    odometry = period.odometry[np.argsort(period.odometry[:, arrival])]
-    return (
-        np.interp(rows[:, arrival], odometry[:, arrival], odometry[:, TIME], np.nan, np.nan) - rows[:, TIME]
-    )
+    column, arrivals, times_s = period.clock
+    return np.interp(rows[:, column], arrivals, times_s, np.nan, np.nan) - rows[:, TIME]
 
 
 def _lags_in(rows: Floats, periods: Iterable[Period]) -> Floats:

@@ -5,7 +5,6 @@
 
 import shutil
 import sqlite3
-import sys
 from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from operator import attrgetter
@@ -13,34 +12,25 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple
 
-from rosbags import rosbag1, rosbag2
-from rosbags.rosbag2.storage_mcap import McapReader, Schema
-from rosbags.typesys import Stores, get_types_from_idl, get_types_from_msg, get_typestore
-from ruamel.yaml import YAML
+from mcap.records import Channel, Message, Schema
+from rosbags import rosbag1
+from ruamel.yaml import YAML, YAMLError
 
+from driftmap.formats.bags import mcap_file
+from driftmap.formats.bags.decoding import Topic, decoder_of, zstd
 from driftmap.formats.bags.files import (
     METADATA,
+    is_blank,
+    is_part_name,
     several_bags_error,
     storage_of,
     unlisted_parts,
     write_ahead_file,
 )
+from driftmap.formats.bags.settings import Note
 from driftmap.model.errors import InputError
 
-if sys.version_info >= (3, 14):
-    from compression import zstd
-else:
-    from backports import zstd
-
 Stored = tuple[str, int, bytes]  # A message's topic, its time of logging in nanoseconds, and its bytes.
-_ZSTD = b"\x28\xb5\x2f\xfd"  # How a compressed message begins. A plain one begins with a zero.
-_BEFORE_AN_IDL_FILE = "=" * 80 + "\nIDL: "
-
-
-class Topic(NamedTuple):
-    kind: str
-    encoding: str  # Of the definition.
-    definition: str
 
 
 class _Part(NamedTuple):
@@ -51,21 +41,28 @@ class _Part(NamedTuple):
 
 
 class Bag:
-    def __init__(self, path: Path, stack: ExitStack) -> None:
-        self._is_listed = (path / METADATA).is_file()
-        if self._is_listed:
-            about = YAML(typ="safe").load(path / METADATA)["rosbag2_bagfile_information"]
-            files = [path / Path(name).name for name in about["relative_file_paths"]]
-        else:
-            files = unlisted_parts(path) if path.is_dir() else [path]
+    def __init__(self, path: Path, stack: ExitStack, note: Note) -> None:
+        listed = _listed_parts(path, note) if (path / METADATA).is_file() else []
+        self._is_listed = bool(listed)
+        files = listed or (unlisted_parts(path) if path.is_dir() else [path])
         if missing := [file.name for file in files if not file.is_file()]:
             raise InputError(f"it lacks {missing[0]}, which its {METADATA} lists")
-        self._parts = [_OPENERS[storage_of(file)](_unpacked(file, stack), stack) for file in files]
+        self._parts = []
+        for file in files:
+            if is_blank(file):
+                note(f"{file.name} is empty, as after a power cut, and is left out")
+                continue
+            storage, plain = storage_of(file), _unpacked(file, stack)
+            self._parts.append(_OPENERS[storage](plain, stack))
+            if storage == "mcap" and not mcap_file.is_finished(plain):
+                note(f"{file.name} was never finished, so it is read as far as it is whole")
+        if not any(part.topics for part in self._parts):
+            raise InputError("it can't be read as a ROS bag: it is empty")
         self.topics = {name: topic for part in self._parts for name, topic in part.topics.items()}
 
     def messages(self, topics: Collection[str]) -> Iterator[tuple[str, float, Any]]:
         """Each one's topic, its time of logging and itself. Other topics need no definitions."""
-        decoders = {name: _decoder(name, self.topics[name]) for name in topics}
+        decoders = {name: decoder_of(name, self.topics[name]) for name in topics}
         middle_ns = -1
         for part in self._parts:
             first_ns = None
@@ -79,14 +76,26 @@ class Bag:
 
 
 @contextmanager
-def opened(path: Path) -> Iterator[Bag]:
+def opened(path: Path, note: Note) -> Iterator[Bag]:
     try:
         with ExitStack() as stack:
-            yield Bag(path, stack)
+            yield Bag(path, stack, note)
     except InputError:
         raise
     except Exception as error:  # A damaged bag fails in the libraries of its storage, each in its own way.
         raise InputError(f"it can't be read as a ROS bag: {error or type(error).__name__}") from None
+
+
+def _listed_parts(folder: Path, note: Note) -> list[Path]:
+    """It lists none if the metadata is damaged."""
+    try:
+        about = YAML(typ="safe").load(folder / METADATA)["rosbag2_bagfile_information"]
+        if all(map(is_part_name, names := about["relative_file_paths"])):
+            return [folder / Path(name).name for name in names]
+    except (YAMLError, TypeError, KeyError):
+        pass
+    note(f"its {METADATA} is damaged, so its parts are read in the order of their names")
+    return []
 
 
 def _unpacked(file: Path, stack: ExitStack) -> Path:
@@ -112,32 +121,25 @@ def _ros1(file: Path, stack: ExitStack) -> _Part:
     return _Part({x.topic: Topic(x.msgtype, "ros1msg", x.msgdef.data) for x in reader.connections}, read)
 
 
-class _Schemas(dict[int, Schema]):
-    """A recorder that finds no definition gives its encoding as "unknown", and `rosbags` expects none."""
-
-    def __setitem__(self, key: int, schema: Schema) -> None:
-        super().__setitem__(key, schema._replace(encoding=schema.encoding.replace("unknown", "")))
-
-
 def _mcap(file: Path, stack: ExitStack) -> _Part:
-    reader = McapReader(file)
-    reader.schemas = _Schemas()
-    try:
-        reader.open()
-    except rosbag2.ReaderError as error:
-        advice = "If its recorder was killed, mend it with `mcap recover`"
-        raise InputError(f"{file.name} can't be read as a ROS bag: {error} {advice}") from None
-    stack.callback(reader.close)
+    channels = mcap_file.channels_of(file)
 
     def read(topics: Collection[str]) -> Iterator[Stored]:
-        wanted = [each for each in reader.connections if each.topic in topics]
-        return ((each.topic, logged_ns, data) for each, logged_ns, data in reader.messages_scan(wanted))
+        wanted = {channel.id: channel.topic for channel, _ in channels if channel.topic in topics}
+        for record in mcap_file.records_of(file):
+            if isinstance(record, Message) and record.channel_id in wanted:
+                yield wanted[record.channel_id], record.log_time, record.data
 
-    topics = {
-        each.topic: Topic(each.msgtype, f"ros2{each.msgdef.format.name.lower()}", each.msgdef.data)
-        for each in reader.connections
-    }
-    return _Part(topics, read)
+    return _Part({channel.topic: _topic_of(channel, schema) for channel, schema in channels}, read)
+
+
+def _topic_of(channel: Channel, schema: Schema | None) -> Topic:
+    """A recorder that finds no definition gives its encoding as "unknown", or as nothing."""
+    if schema is None or channel.message_encoding not in ("cdr", "ros1"):
+        return Topic(f"{channel.message_encoding} messages", "", "")
+    kind = schema.name.replace("/", "/msg/") if schema.name.count("/") == 1 else schema.name
+    is_defined = schema.encoding in ("ros1msg", "ros2msg", "ros2idl")
+    return Topic(kind, schema.encoding, schema.data.decode() if is_defined else "")
 
 
 def _sqlite(file: Path, stack: ExitStack) -> _Part:
@@ -145,6 +147,8 @@ def _sqlite(file: Path, stack: ExitStack) -> _Part:
     file = file.resolve()
     mode = "mode=ro" if write_ahead_file(file).exists() else "immutable=1"
     database = stack.enter_context(closing(sqlite3.connect(f"{file.as_uri()}?{mode}", uri=True)))
+    if not database.execute("PRAGMA table_info(messages)").fetchall():  # Its recorder had only begun.
+        return _Part({}, lambda _: iter(()))
     defined = {}
     if database.execute("PRAGMA table_info(message_definitions)").fetchall():
         query = "SELECT topic_type, encoding, encoded_message_definition FROM message_definitions"
@@ -162,24 +166,3 @@ def _sqlite(file: Path, stack: ExitStack) -> _Part:
 
 
 _OPENERS = {"bag": _ros1, "mcap": _mcap, "db3": _sqlite}
-
-
-def _decoder(name: str, topic: Topic) -> Callable[[bytes], Any]:
-    """By the bag's own definition or, if it has none, by the standard one."""
-    store = get_typestore(Stores.EMPTY if topic.definition else Stores.LATEST)
-    if topic.encoding == "ros2idl":
-        named = [text.partition("\n")[2] for text in topic.definition.split(_BEFORE_AN_IDL_FILE)[1:]]
-        files = map(get_types_from_idl, named or [topic.definition])
-        store.register({kind: fields for types in files for kind, fields in types.items()})
-    elif topic.definition:
-        store.register(get_types_from_msg(topic.definition, topic.kind))
-    if topic.kind not in store.types:
-        raise InputError(
-            f"the bag has no definition of {topic.kind}, the type of {name}; set tags=/tf if the detector "
-            "also publishes there, or record as MCAP, which stores definitions"
-        )
-    if topic.encoding == "ros1msg":
-        return lambda data: store.deserialize_ros1(data, topic.kind)
-    return lambda data: store.deserialize_cdr(
-        zstd.decompress(data) if data[:4] == _ZSTD else data, topic.kind
-    )

@@ -47,19 +47,22 @@ class Track(NamedTuple):
 
     times_s: Floats
     poses: Floats
+    longest_silence_s: float
 
     @classmethod
     def of(cls, rows: Floats) -> "Track":
         rows = by_time(rows[is_pose(rows)])
-        return cls(rows[:, TIME], SPACE.normalised(rows[:, POSE]))
+        return cls(rows[:, TIME], SPACE.normalised(rows[:, POSE]), longest_silence_s(rows[:, TIME]))
 
     def at(self, times_s: Floats) -> Floats:
         """Along the geodesic between its two nearest poses. It is NaN beyond its ends, and in a gap."""
         if not len(self.poses):
             return np.full((len(times_s), 7), np.nan)
-        place = np.interp(times_s, self.times_s, np.arange(len(self.times_s)))
-        before, after = np.floor(place).astype(int), np.ceil(place).astype(int)
-        moves = SPACE.difference(self.poses[before], self.poses[after]) * (place % 1)[:, None]
+        before = (self.times_s.searchsorted(times_s, side="right") - 1).clip(0)
+        after = self.times_s.searchsorted(times_s).clip(0, len(self.times_s) - 1)
+        spans_s = self.times_s[after] - self.times_s[before]
+        shares = (times_s - self.times_s[before]) / np.where(spans_s > 0, spans_s, np.inf)
+        moves = SPACE.difference(self.poses[before], self.poses[after]) * shares[:, None]
         is_known = (self.times_s[0] <= times_s) & (times_s <= self.times_s[-1])
-        is_known &= self.times_s[after] - self.times_s[before] <= longest_silence_s(self.times_s)
+        is_known &= spans_s <= self.longest_silence_s
         return np.where(is_known[:, None], SPACE.retract(self.poses[before], moves), np.nan)

@@ -1,0 +1,157 @@
+"""A table of surveyed tags, as a spreadsheet or a total station saves it."""
+
+import csv
+import math
+import re
+from pathlib import Path
+from typing import NamedTuple
+
+from driftmap.formats.bags.settings import Note, Settings, number_of
+from driftmap.formats.text import error_at, numbered_lines
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Survey
+
+USUAL_SIGMA_M = 0.01
+_TITLES = {
+    "id": r"(tag|point|pt|landmark|marker)?(id|name|no|number)?",
+    "x": r"x|e|east(ing)?",
+    "y": r"y|n|north(ing)?",
+    "z": r"z|h|height|elev(ation)?|rl",
+    "sigma": r"sigma|sd|std(dev)?",
+}
+_UNIT = re.compile(r"(.*?)(?:\s*[(\[](.*)[)\]]|[_ ](m|mm|cm|ft))?")
+_METRES = {"m": 1.0, "metres": 1.0, "meters": 1.0, "cm": 0.01, "mm": 0.001}
+_LARGEST_M = 1e9
+
+
+class Surveyed(NamedTuple):
+    tag: int
+    x: float
+    y: float
+    z: float | None
+    sigma_m: float
+
+    def measurement(self, seq: int, t: float, dimension: int) -> Survey:
+        """In 3D, one with no height says nothing of it."""
+        value = [self.x, self.y, self.z or 0.0][:dimension]
+        if dimension == 2 or self.z is not None:
+            return Survey(seq=seq, t=t, landmark=self.tag, value=value, sigma=[self.sigma_m] * dimension)
+        weight = self.sigma_m**-2
+        information = [[weight, 0.0, 0.0], [0.0, weight, 0.0], [0.0, 0.0, 0.0]]
+        return Survey(seq=seq, t=t, landmark=self.tag, value=value, information=information)
+
+
+def surveys_of(settings: Settings, note: Note) -> list[Surveyed]:
+    """Those of the file that the settings name, each once."""
+    if not settings.surveys:
+        return []
+    path = Path(settings.surveys).expanduser()
+    rows, units, delimiter = _table_in(path)
+    mark = _decimal_mark(path, [row[name] for row in rows.values() for name in units], delimiter)
+    found = {}
+    for line, row in rows.items():
+        try:
+            x, y, z, sigma_m = (
+                _number(row[name], mark) * units[name] if row.get(name) else None
+                for name in ("x", "y", "z", "sigma")
+            )
+            if x is None or y is None or not row["id"]:
+                raise ValueError("a tag needs its id, x and y")
+            if sigma_m is None:
+                note(f"a survey that gives no sigma is taken to be good to {USUAL_SIGMA_M} m")
+            elif sigma_m < 1 / _LARGEST_M:
+                raise ValueError(f"its sigma must be above zero, not {row['sigma']}")
+            found[Surveyed(_tag(row["id"], settings, note), x, y, z, sigma_m or USUAL_SIGMA_M)] = line
+        except ValueError as error:
+            raise error_at(path, line, error) from None
+    if not found:
+        raise InputError(f"{path} has no surveys under its titles")
+    return list(found)
+
+
+def _table_in(path: Path) -> tuple[dict[int, dict[str, str]], dict[str, float], str]:
+    """The known cells of each line below the titles, the metres in each column's unit, and the delimiter."""
+    lines = list(numbered_lines(path))
+    for at, (line, text) in enumerate(lines):
+        for delimiter in ",;\t":
+            titles = _cells(path, line, text.lstrip("# "), delimiter)
+            if {"id", "x", "y"} <= {_column(title)[0] for title in titles}:
+                places, units = _columns(path, line, titles)
+                rows = {}
+                for line, text in lines[at + 1 :]:
+                    cells = _cells(path, line, text, delimiter)
+                    if any(cells) and not cells[0].startswith("#"):
+                        if any(cells[len(titles) :]):
+                            raise error_at(path, line, "it has more cells than there are titles")
+                        cells += [""] * len(titles)
+                        rows[line] = {name: cells[place] for name, place in places.items()}
+                return rows, units, delimiter
+    raise InputError(
+        f"{path} needs a line of titles, such as id,x,y,z,sigma, since programs differ in whether east "
+        "or north comes first. The last two columns may be left out"
+    )
+
+
+def _cells(path: Path, line: int, text: str, delimiter: str) -> list[str]:
+    try:
+        return [cell.strip() for cell in next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))]
+    except csv.Error as error:
+        raise error_at(path, line, error) from None
+
+
+def _column(title: str) -> tuple[str, str]:
+    """Its name here, which is empty if it is of no use, and its unit."""
+    parts = _UNIT.fullmatch(title.lower()) or ["", "", "", ""]
+    word = re.sub(r"[\W_]", "", parts[1])
+    name = next((name for name, known in _TITLES.items() if word and re.fullmatch(known, word)), "")
+    return name, (parts[2] or parts[3] or "m").strip()
+
+
+def _columns(path: Path, line: int, titles: list[str]) -> tuple[dict[str, int], dict[str, float]]:
+    """A column that has its name here as its title goes before one that has another word for it."""
+    places, units, columns = {}, {}, [_column(title) for title in titles]
+    for name in _TITLES:
+        found = [place for place, column in enumerate(columns) if column[0] == name]
+        found = [place for place in found if titles[place].lower() == name] or found
+        if len(found) > 1:
+            raise error_at(path, line, f"{' and '.join(titles[at] for at in found)} may each be the {name}")
+        if found:
+            places[name] = found[0]
+        if found and name != "id":
+            if (unit := columns[found[0]][1]) not in _METRES:
+                raise error_at(path, line, f"{titles[found[0]]} is in {unit}; give it in metres")
+            units[name] = _METRES[unit]
+    return places, units
+
+
+def _decimal_mark(path: Path, numbers: list[str], delimiter: str) -> str:
+    marks = {found[-1] for text in numbers if (found := re.findall("[.,]", text))}
+    if marks != {","}:
+        return "."
+    if delimiter == "," and all(re.fullmatch(r"-?\d{1,3}(,\d{3})?", text or "0") for text in numbers):
+        raise InputError(f"{path} has commas that may mark decimals or thousands; save it with points")
+    return ","
+
+
+def _number(text: str, mark: str) -> float:
+    """Thousands may be set apart by spaces, apostrophes or the other mark."""
+    apart = f"[{'.' if mark == ',' else ','}'\\s]"
+    is_grouped = re.fullmatch(rf"[+-]?\d{{1,3}}({apart}\d{{3}})+([{mark}]\d*)?", text)
+    try:
+        number = float((re.sub(apart, "", text) if is_grouped else text).replace(mark, "."))
+    except ValueError:
+        number = math.nan
+    if not abs(number) <= _LARGEST_M:
+        raise ValueError(f"{text!r} is no number of metres")
+    return number
+
+
+def _tag(text: str, settings: Settings, note: Note) -> int:
+    """A tag may go by its number, by its frame, or by its name."""
+    numbered = re.fullmatch(r"(\d+)[.,]0*", text) or re.fullmatch(settings.tag_frames, text)
+    name = numbered[1] if numbered and numbered[1] else text
+    if number_of(name) >= 2**63 or re.fullmatch(r"-\d+|-?\d*[.,]\d+([eE].*)?", name):
+        raise ValueError(f"{text} is no tag's id, which is a whole number from 0 or a name")
+    if not name.isdecimal():
+        note("a survey whose id is no tag's number or frame is taken to be of a tag with that name")
+    return number_of(name)
