@@ -28,6 +28,7 @@ COMMANDS = (
     "token",
     "export",
     "robot",
+    "ros",
     "rename",
     "scenarios",
     "convert",
