@@ -74,8 +74,13 @@ class Courier:
 
     def ask(self) -> Answer | None:
         """None if the answer is of no use to a planner, which takes `map` for the mine if there is one."""
-        if (anchor := self.posted.anchor) is None or (pose := self._robot.pose()).id != anchor.pose:
-            return None
+        try:
+            if (anchor := self.posted.anchor) is None or (pose := self._robot.pose()).id != anchor.pose:
+                return None
+        except RobotError as error:
+            if error.status == 404:  # No evidence names that pose yet.
+                return None
+            raise
         if pose.frame == MINE:
             self.posted.knows_the_mine = True
         elif self._knows_the_mine():
