@@ -79,7 +79,7 @@ At one false alarm in 100,000, which is about one in a shift of 400 robots, the 
 | 1.8 to 4.16 sigma | 23 | 7 to 16 sigma | in all |
 
 So in those drives the robot covers every bias that the oracle can see, and its own gate is a little lower. The drive of the old test shows 3.92.
-On fresh seeds, [a second reader](second-reading-of-error-bars.md) found two misses among 22 that the oracle sees, at 4.44 and 4.52 sigma. Those are no limit.
+On fresh seeds, [a second reader](second-reading-of-error-bars.md) found two misses among 22 that the oracle sees, at 4.44 and 4.52 sigma. Those were no limit, and [are mended](as-sharp-as-the-oracle.md).
 
 This is a choice of odds, and less firm than two worlds with the same bytes. At one false alarm in 1,000 the oracle would see 15 of those 23, but a sound drive has shown 3.1 sigma, and a sum that one of 400 sound robots has widened stays wide.
 Always carrying the bias as an unknown would widen every sound robot's last pose 1.5 times, which the audit fails as inflated.

@@ -30,7 +30,7 @@ The other, at 11 sigma, has a lag of 0.04 s that its log shows by only 3.5 sigma
 **The one pose of a stop.** With a pose every 20 cm, the step into that pose has the whole stop in it, so its speed was nearly nil. But its neighbours place it, and the lag holds those back.
 With a view of 1.2 rad, tags beside it were 6.6 and 8.4 sigma off in 2 of 8 drives. The speed of the next step left 5 sigma, and that of the quickest step within two leaves 3.5.
 
-**The 14 sigma are still there.** With a view of 0.8 rad, 5 of 16 drives show the robot no lag, and `/v1/nearby` is 12 to 15 sigma off. Their poses are within 2.2 sigma, and the status bounds the lag rightly.
+**The 14 sigma** were [mended later](../as-sharp-as-the-oracle.md). With a view of 0.8 rad, 5 of 16 drives show the robot no lag, and `/v1/nearby` is 12 to 15 sigma off. Their poses are within 2.2 sigma, and the status bounds the lag rightly.
 The robot's own test gives 3.4 to 4.3 sigma, where it needs 4.5. A batch that is given the true speeds and looks for nothing else finds 3.8, 4.3, 4.4, 5.2 and 5.4.
 So three of the five are beyond any test at one false alarm in 100,000, and all are under the six sigma that the manual promises. [The cover](../one-cover.md) never looks, since no verdict falls.
 A lower gate was not tried: it is tested again and again by 400 sound robots. Covering a likely lag in part, as a likely gyro bias is, would be the next thing to try.

@@ -24,4 +24,4 @@ The first way failed because the fit takes up most of the slow noise. It still d
 **True steps that it has cost** were not reproduced. In 52 drives with correlations of 0.9 to 0.99, at 5 to 20 Hz, with plain and sharp cameras and with tags 6 or 12 m apart, none was lost. One disputed a sound tag.
 
 A second attempt had 96 drives, in 2D and 3D: correlations of 0.8 to 0.99, positions and bearings, tags 4 to 12 m apart, with stops and turns on the spot. None lost a step, or any other measurement, and all were within 6.3 mm of the batch. Six disputed a sound tag.
-At 0.99 and 5 Hz, two were 6.5 sigma off, and 11 as seen from a pose. A track's error is then nearly constant, and the fit takes up so much of it that the owner finds no lasting noise.
+At 0.99 and 5 Hz, two were 6.5 sigma off, and 11 as seen from a pose. A track's error is then nearly constant, and the fit takes up so much of it that the owner found no lasting noise. [That is mended](../as-sharp-as-the-oracle.md).

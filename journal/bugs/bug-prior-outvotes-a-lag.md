@@ -20,6 +20,11 @@ In 18 late convoys, in 2D and 3D at 2 to 7 poses a second, the most was 14 of 68
 **Left.** A lag that closures have shown stays until the robot's own path rules it out, even if their drive is cast out. That only widens error bars.
 
 Of the 14 drives, the other two are in 3D, with no prior, and with closures that only just pass. The vehicles are always 4 m apart, so a map that is a tenth too short explains those closures as well as the lag does.
-The belief covers that stretch, and the pulls are taken after it. Poses near the start are 14 sigma off, and tags as seen from a pose 46.
+The belief covered that stretch, and the pulls were taken after it. Poses near the start were 14 sigma off, and tags as seen from a pose 46. It was no fault of 3D: flat convoys at 10 poses a second were 17 sigma off.
 
-**Test.** `test_a_prior_from_before_the_vehicle_moved_off_does_not_outvote_the_closures`.
+**The convoy's fix.** The pulls are now also tried without the errors that the belief has only inferred. If they then show a lag, both are covered, unless what else the belief knows of those errors rules the lag out.
+That test takes from the lag's information the part that the errors' posterior could explain. Of 18 fresh convoys, in 2D and 3D, with the late robot ahead or behind, all are within 3.2 sigma.
+Making the lag an unknown of every belief would also end the needless stretch, which leaves error bars 2 to 6 times the batch's. But peers don't know a robot's speeds, so it was not built.
+The price is in convoys whose lengths really are 3% long: three of four now cover a lag of a quarter to a third of a pose as well. One of them had surveys, which came after the lag was published.
+
+**Test.** `test_a_prior_from_before_the_vehicle_moved_off_does_not_outvote_the_closures` and `test_a_lag_in_a_convoy_is_not_taken_for_a_stretch_of_the_map`.

@@ -14,7 +14,7 @@ from tests.open_bugs import open_bug
 from tests.verdicts.drawn.rigs import pick
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.mines import Camera, Mine, Wheels, go, there_and_back
-from tests.verdicts.told import EXCLUDED, MISSED, played
+from tests.verdicts.told import EXCLUDED, played
 
 
 def pool_of(mine):
@@ -75,9 +75,7 @@ def with_a_slight_bias(seed):
     return played(mine)
 
 
-@pytest.mark.parametrize(
-    "seed", [1007, 1035, 7105, pytest.param(7218, marks=open_bug(MISSED, "its status has no fit to go by"))]
-)
+@pytest.mark.parametrize("seed", [1007, 1035, 7105, 7204, 7218, 7253])
 def test_sums_cover_a_bias_that_the_log_shows_by_four_and_a_half_sigma(seed):
     with_a_slight_bias(seed).require_covered()
 

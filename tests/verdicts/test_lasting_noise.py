@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.open_bugs import open_bug, with_control
-from tests.verdicts.mines import Camera, Mine, go, stop
+from tests.open_bugs import with_control
+from tests.verdicts.mines import Camera, Mine, Wheels, go, stop
 from tests.verdicts.test_drawn_sensors import pool_of
 from tests.verdicts.told import MISSED, played
 
@@ -28,6 +28,17 @@ def test_it_is_not_taken_for_noisy_odometry(seed):
     assert pool_of(stand_and_drive(seed, 0.95)).calibration.lasting > 20
 
 
-@open_bug(MISSED, "journal/bugs/bug-noise-that-lasts.md")
-def test_noise_that_hardly_changes_along_a_track_is_covered():
-    played(stand_and_drive(54, 0.99, [go(15, 2), stop(5), go(15, 1)], hz=5)).require_covered()
+@pytest.mark.parametrize(("seed", "correlation"), [(54, 0.99), (57, 0.95), (68, 0.999)])
+def test_noise_that_hardly_changes_along_a_track_is_covered(seed, correlation):
+    told = played(stand_and_drive(seed, correlation, [go(15, 2), stop(5), go(15, 1)], hz=5))
+    told.require_covered()
+    assert told.nearby_sigmas(range(3, 150, 30)).max() < 4, MISSED
+    assert told.finding().near
+
+
+@pytest.mark.parametrize("wheels", [Wheels(), Wheels(scale=1.02), Wheels(roughness=3)])
+def test_nor_is_a_cautious_camera_taken_for_that(wheels):
+    """Its looks hardly differ either, and its residuals are the path's errors, which last."""
+    mine = Mine(1, 40).hang_tags()
+    mine.drive(0, [go(15, 2), stop(5), go(15, 1)], Camera(roughness=0.03), wheels, hz=5)
+    assert pool_of(mine).calibration.lasting == 1

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.test_calibration import converged
-from tests.open_bugs import open_bug, open_bug_with_control
+from tests.open_bugs import open_bug_with_control
 from tests.verdicts.mines import Camera, Mine, go, stop
+from tests.verdicts.test_drawn_sensors import pool_of
 from tests.verdicts.told import DISPUTED, MISSED, played, require_bound, worst_sigmas
 
 HZ = 50
@@ -70,12 +71,15 @@ def test_a_lag_that_a_narrow_view_hides_is_within_its_stated_bound():
     assert worst_sigmas(told.table.engine(0).poses(0, poses[-1], 1), np.array(mine.poses[0])[:, :2]) < 5
 
 
-@pytest.mark.long
-@open_bug(MISSED, "journal/bugs/bug-late-camera-with-uneven-poses.md")
-def test_a_lag_that_a_narrow_view_nearly_shows_is_covered():
-    """That batch finds this one by 5.2 sigma, and the robot by 4.2."""
-    mine, poses = stop_and_go(9, by_distance, lag_s=0.1, field_rad=0.8)
+@pytest.mark.parametrize("seed", [9, 21])
+def test_a_lag_that_a_narrow_view_nearly_shows_is_covered(seed):
+    """That batch finds these by 5.1 and 4.7 sigma."""
+    mine, poses = stop_and_go(seed, by_distance, lag_s=0.1, field_rad=0.8)
     assert played(mine).nearby_sigmas(poses[::15]).max() < 5, MISSED
+
+
+def test_the_long_step_of_a_stop_costs_no_fit():
+    assert pool_of(stop_and_go(198, by_distance, lag_s=0.1, field_rad=0.8)[0]).seems_late
 
 
 @pytest.mark.parametrize("kept", [with_images, with_drops, by_distance])

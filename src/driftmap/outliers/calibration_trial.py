@@ -61,8 +61,8 @@ def testimony(solution: Solution, anchors: Ints, moves: Floats, noise: float) ->
     return Testimony(slopes.T @ weights @ slopes, residual @ weights @ slopes, count)
 
 
-def tugs_on(robot: int | None, solution: Solution, moves: Floats) -> Tugs:
-    """By some of its priors and closures with others, in or out, without those moves of the solution."""
+def tugs_on(robot: int | None, solution: Solution, moves: Floats, stated: Floats) -> Tugs:
+    """By some of its priors and closures with others, in or out. The last two are a `Miscalibration`'s."""
     problem, dof = solution.problem, solution.problem.group.dof
     is_own = np.array([owner == robot for owner, _ in problem.keys.poses])
     claims = problem.end_claim[ends := problem.pose_ends]
@@ -75,9 +75,11 @@ def tugs_on(robot: int | None, solution: Solution, moves: Floats) -> Tugs:
     nodes = np.where(is_own[near], near, far)[chosen]
     jacobian, residual = solution.whitened(claims[chosen])
     slopes = jacobian[:, solution.marginals.slots(nodes)].toarray().reshape(len(nodes), dof, len(nodes), dof)
-    slopes, residual = np.einsum("ninj->nij", slopes), (residual - jacobian @ moves).reshape(-1, dof)
+    slopes, shifts = np.einsum("ninj->nij", slopes), jacobian @ moves
+    misses = np.column_stack([residual - shifts[:, 0], shifts[:, 0] - jacobian @ stated, shifts[:, 1:]])
+    forces = -slopes.mT @ misses.reshape(len(nodes), dof, misses.shape[1])
     poses = ints(problem.keys.poses[node][1] for node in nodes.tolist())
-    return Tugs(poses, -np.einsum("nij,ni->nj", slopes, residual), slopes.mT @ slopes)
+    return Tugs(poses, forces[..., 0], slopes.mT @ slopes, forces[..., 1:])
 
 
 def _doubts(solution: Solution, anchors: Ints) -> tuple[csr_array, Floats, Floats, Floats, Ints] | None:

@@ -6,7 +6,6 @@ from driftmap.audit.auditor import Auditor
 from driftmap.formats import open_source
 from tests.engines.clustered.fleet.table import Table, logs_in, renumbered
 from tests.engines.clustered.fleet.test_calibration import seen_late, sigmas_off_with_a_late_camera
-from tests.open_bugs import open_bug
 from tests.verdicts.mines import Camera, Mine, cruise
 from tests.verdicts.told import MISSED, played
 
@@ -43,13 +42,15 @@ def test_a_prior_from_before_the_vehicle_moved_off_does_not_outvote_the_closures
     assert told.status.calibration["camera_lag_poses"].covered == pytest.approx(1, abs=0.3)
 
 
-@pytest.mark.long
-@open_bug(MISSED, "journal/bugs/bug-prior-outvotes-a-lag.md")
-def test_a_lag_in_a_convoy_is_not_taken_for_a_stretch_of_the_map():
-    mine = Mine(13, 130, 3, bend=0, grade=0).hang_tags(8)
-    mine.drive(0, [cruise(40, 2)], Camera(lag_poses=1), hz=5, prior=False)
-    mine.drive(1, [cruise(40, 2)], hz=5, start_m=4, left_m=0.5)
-    for pose in range(5, 200, 10):
+@pytest.mark.parametrize(
+    ("seed", "dim", "hz"), [(106, 2, 10), pytest.param(13, 3, 5, marks=pytest.mark.long)]
+)
+def test_a_lag_in_a_convoy_is_not_taken_for_a_stretch_of_the_map(seed, dim, hz):
+    mine = Mine(seed, 130, dim, bend=0, grade=0).hang_tags(8)
+    mine.drive(0, [cruise(40, 2)], Camera(lag_poses=1), hz=hz, prior=False)
+    mine.drive(1, [cruise(40, 2)], hz=hz, start_m=4, left_m=0.5)
+    for pose in range(5, 40 * hz, 2 * hz):
         owner = int(pose % 4 > 1)
         mine.closure(owner, pose, 1 - owner, pose)
-    played(mine).require_covered()
+    (told := played(mine)).require_covered()
+    assert told.nearby_sigmas(range(3, 40 * hz, 40)).max() < 4, MISSED

@@ -17,7 +17,7 @@ from driftmap.model.measurements import PosePrior
 
 VARIANCES = 3.0 ** np.arange(8)  # Of the steps, over the stated: those that are tried.
 _STRIDE = 7  # Steps, over which noise adds up and a vehicle's shaking doesn't.
-_LEAST, _ALIKE = 2.0, 4.0  # In variance: over the stated, and between two axes.
+LEAST_JITTER, _ALIKE = 2.0, 4.0  # In variance: over the stated, and between two axes.
 _BY_CHANCE = 12.0  # 4.5 sigmas of a jitter, times the root of the count behind it.
 
 
@@ -36,7 +36,7 @@ def as_noise(jitter: Floats, steps: int, gains: Floats) -> tuple[float, float]:
     Only jitter that is much the same on every axis, and adds up as noise does, may be noise.
     """
     single, strides = np.split(jitter, 2)
-    chance, mean, least = _BY_CHANCE / steps**0.5, single.mean(), np.log(_LEAST)
+    chance, mean, least = _BY_CHANCE / steps**0.5, single.mean(), np.log(LEAST_JITTER)
     if not (
         min(mean, strides.mean()) > chance / len(single) ** 0.5
         and single.min() > least

@@ -30,7 +30,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 FALSE_ALARM = 1e-20  # Real sensors have long tails, and a misread tag is metres off, so the gate is wide.
 _LONE_ALARM = 1e-11  # For one sighting, whose loss costs little. It may be of another tag close by.
-_MOVE_ALARM, _USUAL = 1e-9, 0.02  # For a slight move; and the chance of a sound track's best cut.
+MOVE_ALARM, _USUAL = 1e-9, 0.02  # For a slight move; and the chance of a sound track's best cut.
 SHORTEST_TRACK = 3  # The fewest sightings that vouch for each other.
 _AMBIGUITY = 1e-3  # The odds against an explanation at which it no longer rivals the best.
 _FEW_RIVALS = 8  # Of more steps than this, none is likelier to be false than a tag is to have moved.
@@ -420,7 +420,7 @@ def slight_move(fit: Fit) -> int | None:
     if shifts.max(initial=0.0) < _margin(fit.chain):
         return None
     usual = [most for rows in batches(fit.chain.tracks) if 0 < (most := shifts[rows].max()) < shifts.max()]
-    most = gate(dim, _MOVE_ALARM) * max(float(np.median(usual or [0.0])) / gate(dim, _USUAL), 1.0)
+    most = gate(dim, MOVE_ALARM) * max(float(np.median(usual or [0.0])) / gate(dim, _USUAL), 1.0)
     if gain_by_a_move(fit) < most or gain_by_a_move(without_errors(fit)) < most:
         return None
     return int(fit.chain.seen_from[shifts.argmax()])
