@@ -205,6 +205,7 @@ def test_every_described_call_exists_and_answers_in_the_described_shape(robot):
     assert {"/v1/measurements", "/v1/map", "/v1/poses", "/v1/snapshot", "/v1/status"} < set(
         description["paths"]
     )
+    assert list(description["paths"].pop("/v1/clearance")) == ["post"]  # `test_a_drawn_mine.py` calls it.
     for path, operations in description["paths"].items():
         defaults = {item["name"]: item["schema"].get("default") for item in operations["get"]["parameters"]}
         answer = robot.client.get(path, defaults | needed.get(path, {}))

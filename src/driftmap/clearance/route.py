@@ -38,6 +38,10 @@ class Clearance:
     is_origin_assumed: bool = False  # Nothing confirms that the drawing's first vertex is the map's origin.
 
     @property
+    def is_clear(self) -> bool:
+        return self.least_m > 0
+
+    @property
     def is_checked(self) -> bool:
         """Whether anything bounds what one such mistake would take from the clearance."""
         return bool(np.isfinite(self.protection_m))

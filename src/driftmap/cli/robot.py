@@ -1,7 +1,6 @@
 """`driftmap robot`."""
 
 import sys
-from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -29,6 +28,19 @@ def robot(
         bool,
         typer.Option("--relay", help="Be a fixed radio, which measures nothing and solves only if asked."),
     ] = False,
+    tunnels: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="GeoJSON centre lines, for its page and for clearance."),
+    ] = None,
+    tunnel_width: Annotated[
+        float | None, typer.Option(metavar="M", help="For the lines that have no width_m.")
+    ] = None,
+    tunnel_origin: Annotated[
+        tuple[float, float] | None, typer.Option(metavar="X Y", help="The map's zero, in the drawing.")
+    ] = None,
+    tunnel_units: Annotated[
+        str | None, typer.Option(metavar="UNIT", help="Of a drawing with no crs: m, cm, mm, ft or in.")
+    ] = None,
 ) -> None:
     """Run one robot by itself, with no simulator, until Ctrl-C.
 
@@ -40,8 +52,8 @@ def robot(
       driftmap robot 0 --folder disk0 --port 9100 --peer 1=127.0.0.1:9101
       driftmap robot 1 --folder disk1 --port 9101 --peer 0=127.0.0.1:9100
     """
-    from driftmap.robot.process import serve
-    from driftmap.robot.settings import Settings
+    from driftmap.robot.process import serve, url_of
+    from driftmap.robot.settings import Listening, Settings
 
     peers: dict[int, list[tuple[str, int]]] = {}
     for number, address in map(_peer_from, peer or ()):
@@ -58,8 +70,22 @@ def robot(
         shared_channel=shared_channel,
         is_relay=relay,
     )
-    say = partial(typer.echo, file=expendable(sys.stdout))
-    serve(settings, lambda at: say(f"robot {robot_id} answers at {at.url}; UDP port {at.udp_port}"))
+    guide = None
+    if tunnels:
+        from driftmap.guide import DrawnMine
+
+        guide = DrawnMine(tunnels, tunnel_width, tunnel_origin, tunnel_units, settings.fleet_key)
+    elif (tunnel_width, tunnel_origin, tunnel_units) != (None, None, None):
+        raise InputError("a tunnel's width, origin and units need a drawing; give --tunnels")
+
+    def on_ready(at: Listening) -> None:
+        if guide:
+            guide.url = url_of(
+                {"": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host), at.http_port
+            )
+        typer.echo(f"robot {robot_id} answers at {at.url}; UDP port {at.udp_port}", expendable(sys.stdout))
+
+    serve(settings, on_ready, guide=guide)
 
 
 def _peer_from(text: str) -> tuple[int, tuple[str, int]]:

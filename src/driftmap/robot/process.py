@@ -15,6 +15,7 @@ from typing import Any, NoReturn
 from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import engine_named
 from driftmap.exchange import DamagedArchiveError
+from driftmap.model.drawing import Guide
 from driftmap.model.errors import InputError
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.api.calls import Calls
@@ -43,7 +44,10 @@ def reserve_port(host: str = "127.0.0.1") -> socket.socket:
 
 
 def serve(
-    settings: Settings, on_ready: Callable[[Listening], None] | None = None, clock: Clock | None = None
+    settings: Settings,
+    on_ready: Callable[[Listening], None] | None = None,
+    clock: Clock | None = None,
+    guide: Guide | None = None,
 ) -> None:
     """Runs a robot in this process's main thread, until SIGTERM or SIGINT.
 
@@ -57,7 +61,7 @@ def serve(
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("driftmap").setLevel(logging.INFO)
     tune_memory()
-    process = _Process(settings, on_ready, clock or Clock())
+    process = _Process(settings, on_ready, clock or Clock(), guide)
     selector = TurnTakingSelector(process.can_wait)
     with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(selector)) as runner:
         runner.run(process.run())
@@ -69,9 +73,13 @@ class _Revival(Exception):
 
 class _Process:
     def __init__(
-        self, settings: Settings, on_ready: Callable[[Listening], None] | None, clock: Clock
+        self,
+        settings: Settings,
+        on_ready: Callable[[Listening], None] | None,
+        clock: Clock,
+        guide: Guide | None,
     ) -> None:
-        self._settings, self._on_ready, self._clock = settings, on_ready, clock
+        self._settings, self._on_ready, self._clock, self._guide = settings, on_ready, clock, guide
         self._failures, self._revival_s = Failures(contains=True), FIRST_REVIVAL_S
         self._gate = Gate(Guard(settings.host, settings.fleet_key), self._stop, settings.owed)
         self._stopping = asyncio.Event()
@@ -129,7 +137,7 @@ class _Process:
             udp.connect(for_socket(looked_up(settings.relay, udp.family)))
         factory = await thread.run(partial(engine_named, settings.engine))
         of_life = opened.enter_context(ExitStack())
-        listening = Listening(_url(settings.host, http_port), http_port, udp.getsockname()[1])
+        listening = Listening(url_of(settings.host, http_port), http_port, udp.getsockname()[1])
         while True:  # An archive is only a cache, so damage to it ends a life but not the process.
             with suppress(DamagedArchiveError, _Revival):
                 await self._live_once(thread, factory, udp, peers, listening, of_life)
@@ -160,7 +168,9 @@ class _Process:
 
         worker = Worker(front, back, thread, self._clock)
         opened.callback(worker.disk.close)
-        calls = self._gate.calls = Calls(front, worker, udp, peers, self._clock, self._settings.datum)
+        calls = self._gate.calls = Calls(
+            front, worker, udp, peers, self._clock, self._settings.datum, self._guide
+        )
         opened.enter_context(closing(calls.radio))
         calls.radio.pump()
         if on_ready := self._on_ready:
@@ -198,6 +208,6 @@ def _bound(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
     return bound
 
 
-def _url(host: str, port: int) -> str:
+def url_of(host: str, port: int) -> str:
     name = socket.gethostname() if host in ("", "0.0.0.0", "::") else host
     return f"http://[{name}]:{port}" if ":" in name else f"http://{name}:{port}"

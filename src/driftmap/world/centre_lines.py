@@ -126,6 +126,16 @@ def read_widths(
         raise InputError(f"{path}: {error}") from None
 
 
+def read_names(path: Path) -> list[str]:
+    """Of the lines of `read_widths`. One whose feature has no `name` has an empty one."""
+
+    def names_in(feature: _Node) -> Iterator[str]:
+        name = {key.strip().lower(): value for key, value in (feature.properties or {}).items()}.get("name")
+        return ("" if name is None else str(name) for _ in _lines_in(feature))
+
+    return [name for _, name in _numbered(_root_of(path), names_in)]
+
+
 def _read(
     path: Path, dimension: int, join_crossings: bool, plain: bool, onto: Sheet | None, units: Units | None
 ) -> Drawing:

@@ -53,7 +53,7 @@ class Walls:
 
     def __init__(self, lines: Sequence[Floats], widths_m: Sequence[float], grid: Grid | None = None) -> None:
         """The lines are in metres: on the drawing's own `grid`, if it has one."""
-        self._lines, self._widths_m, self._grid = lines, widths_m, grid
+        self.lines, self._widths_m, self._grid = lines, widths_m, grid
         self._laid: tuple[Datum, Walls] | None = None
         self._slabs = slabs_of(lines, widths_m)
         self._tree = shapely.STRtree(self._slabs.outlines)
@@ -105,14 +105,14 @@ class Walls:
         return laid[1]
 
     def _moved_to(self, datum: Datum) -> "Walls":
-        points, own, onto = np.vstack(self._lines), self._grid, msgspec.convert(datum.grid, Grid | None)
+        points, own, onto = np.vstack(self.lines), self._grid, msgspec.convert(datum.grid, Grid | None)
         origin = np.pad(datum.origin, (0, 3 - len(datum.origin)))
         if own and onto and onto.can_take(own):
             drawn = own.from_metres(points)
             points, own = Sheet(onto, datum.marks).placing(drawn, own)(drawn) + origin, None
         elif self.is_origin_assumed or (not (onto and onto.portal) and _lacks_origin(points, datum)):
             points = points + origin
-        ends = np.cumsum([len(line) for line in self._lines])
+        ends = np.cumsum([len(line) for line in self.lines])
         return Walls(np.split(points, ends[:-1]), self._widths_m, own)
 
     def floors_near(self, points: Floats, within_m: Floats | float) -> Floors:

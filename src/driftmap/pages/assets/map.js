@@ -105,7 +105,7 @@ class MapView {
         : [],
     );
     const largest = errors.length ? quantile(errors, 1) : NaN;
-    const levelNames = levels.map(({ middle }, n) => [`${n}`, `${n + 1}, at ${Math.round(middle) + 0} m`]);
+    const levelNames = levels.map(({ middle, name }, n) => [`${n}`, `${name ?? n + 1}, at ${Math.round(middle) + 0} m`]);
     Object.assign(offered, {
       level: [["all", "All"], ...(levels.length > 1 ? levelNames : [])],
       view: [...(spatial ? [["tilted", "Tilted"]] : []), ["above", "From above"]],

@@ -257,6 +257,10 @@ class Painter {
       .map((robot) => [robot, this.place(robot)])
       .filter(([, at]) => at && this.camera.sees(...at, 20));
     const few = placed.length <= MOST_LABELS;
+    this.pen.setLineDash([3, 5]);
+    for (const [{ id, reach_m, colour }, [x, y]] of placed)
+      if (reach_m && (few || id === picked)) this.stroke(circle(x, y, reach_m * this.camera.scale), colour, 1);
+    this.pen.setLineDash([]);
     for (const [robot, [x, y]] of placed) {
       this.robot(robot, x, y, few ? 6 : clamp(8 * Math.sqrt(this.camera.scale), 2, 5));
       if (few) this.taken.push([x - 5, y - 5, x + 5, y + 5]);

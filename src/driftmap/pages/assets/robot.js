@@ -22,6 +22,7 @@ class Room {
   landmarks = null;
   version = null; // Of the belief that `landmarks` is from.
   picked = null;
+  tunnels = null; // Of its drawing.
 
   constructor() {
     const ground = { tunnels: [], landmarks: [], levels: [] };
@@ -30,6 +31,7 @@ class Room {
     if (given) sessionStorage.token = given;
     history.replaceState(null, "", location.pathname);
     byId("token").onchange = ({ target }) => (sessionStorage.token = target.value.trim());
+    byId("speed").oninput = () => this.show();
     this.repeat(() => this.hear(), 1);
     this.repeat(() => this.fetchBelief(), BUSY_SHARE);
     setInterval(() => this.show(), POLL_MS); // Ages grow, whether or not the robot answers.
@@ -49,11 +51,26 @@ class Room {
     try {
       Object.assign(this, { status: await call("status", 4000), trouble: "", heard: new Date() });
       byId("locked").hidden = true;
-      this.map.ground.levels = this.status.datum.levels.map(([middle, low, high]) => ({ middle, low, high }));
+      if (!this.tunnels) this.lay((await call("tunnels")).tunnels);
     } catch (error) {
       this.trouble = error.message;
       byId("locked").hidden = error.cause !== 401;
     }
+  }
+
+  lay(tunnels) {
+    const { ground } = this.map;
+    this.tunnels = tunnels;
+    ground.tunnels = tunnels.map(({ points }) => Float64Array.from(points.flat()));
+    const generated = this.status.datum.levels.map(([middle, low, high]) => ({ middle, low, high }));
+    ground.levels = tunnels.length ? levelsOfDrawing(tunnels) : generated;
+    byId("vehicles").classList.toggle("undrawn", !tunnels.length);
+  }
+
+  /** Each is worked out once. */
+  placeOf(marks) {
+    if (!this.tunnels?.length || marks.frame(0).name !== MINE) return "";
+    return (marks.place ??= placeText(this.tunnels, marks.position(0), marks.dimension));
   }
 
   async fetchBelief() {
@@ -132,7 +149,7 @@ class Room {
         { ariaLabel: `robot ${id}`, onclick: () => this.map.find(`robot ${id}`) },
         id,
       );
-      return element("tr", {}, element("td", {}, button), element("td"), element("td"), element("td"));
+      return element("tr", {}, element("td", {}, button), ...[1, 2, 3, 4].map(() => element("td")));
     };
     // Buttons that were replaced every second would lose clicks, and the keyboard's focus.
     if (body.dataset.listed !== listed) body.replaceChildren(...vehicles.map(row));
@@ -140,7 +157,7 @@ class Room {
     vehicles.forEach(({ marks, age_s, radio, state }, n) => {
       const within = marks.frame(0).name === MINE ? errorText(marks.radii[0]) : "not tied to the mine";
       body.rows[n].className = state;
-      [durationText(age_s), within, radio].forEach(
+      [durationText(age_s), within, radio, this.placeOf(marks)].forEach(
         (text, k) => (body.rows[n].cells[k + 1].textContent = text),
       );
     });
@@ -149,6 +166,7 @@ class Room {
   draw(vehicles) {
     const style = getComputedStyle(document.body);
     const colourOf = (state) => style.getPropertyValue(`--${state}`);
+    const speed = Math.max(byId("speed").valueAsNumber || 0, 0);
     this.map.show({
       landmarks: this.landmarks,
       paths: vehicles.map(({ id, marks, state }, place) => ({
@@ -163,7 +181,14 @@ class Room {
         standsOut: alone,
         colour: colourOf(state),
         label: `${id} · ${durationText(Math.round(age_s))}`,
-        about: [`was here ${durationText(age_s)} ago`, radio],
+        age_s,
+        reach_m: speed * age_s,
+        about: [
+          `was here ${durationText(age_s)} ago`,
+          this.placeOf(marks),
+          `at ${speed} m/s it may have gone ${Math.ceil(speed * age_s)} m since`,
+          radio,
+        ].filter(Boolean),
         ...endOf(marks),
       })),
       picked: this.picked,

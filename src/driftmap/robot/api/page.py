@@ -19,4 +19,4 @@ def page_response(status: int = 200) -> web.Response:
 
 @cache
 def _html() -> str:
-    return page("What this robot has heard", asset("robot.html"), ["robot.js"], None)
+    return page("What this robot has heard", asset("robot.html"), ["places.js", "robot.js"], None)

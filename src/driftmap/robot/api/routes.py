@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 from aiohttp import web
 
-from driftmap.model import answers
+from driftmap.model import answers, drawing
 from driftmap.model.measurements import Measurement
 from driftmap.robot.api import parameters
 from driftmap.robot.api.calls import Calls
@@ -43,6 +43,8 @@ ROUTES = (
     Route("GET", "/v1/nearby", Calls.nearby, parameters.NearbyParameters, answers.NearbyJson),
     Route("GET", "/v1/joint", Calls.joint, parameters.JointParameters, answers.JointJson),
     Route("GET", "/v1/relative", Calls.relative, parameters.RelativeParameters, answers.RelativeJson),
+    Route("GET", "/v1/tunnels", Calls.tunnels, _NONE, drawing.TunnelsJson),
+    Route("POST", "/v1/clearance", Calls.clearance, _NONE, drawing.ClearanceJson, drawing.RouteJson),
     Route("GET", "/v1/status", Calls.status, _NONE, answers.Status),
     Route("GET", "/v1/pulse", Calls.pulse, parameters.PulseParameters, answers.Pulse),
     Route("GET", "/metrics", Calls.metrics, _NONE, None),

@@ -51,7 +51,7 @@ class Gate:
         route = _ROUTE_OF.get((request.method, request.path))
         if route is None:
             return _unrouted(request)
-        is_refilling = route.method == "POST" and calls.acknowledged + 1 < self._owed
+        is_refilling = route.call is Calls.post_measurements and calls.acknowledged + 1 < self._owed
         if (
             is_refilling and FEEDER_HEADER not in request.headers
         ):  # Its answer would invite `seq`s that are used.
