@@ -54,6 +54,24 @@ Every robot answered every status in both, and a map took up to 353 s and 299 s.
 **Neither fleet was back at its usual cost within five minutes.** The comparison is rough. My own tests took most of a core from the second for four minutes of its recovery, although they ran at idle priority,
 and its usual cost was 43 ms a robot-second where the first had 35. With so little slack it could hardly have worked off seven minutes of backlog. The final rule has been run only in virtual time.
 
+## The rule fed itself
+
+The first whole run of the main job with this rule collapsed. Its machine was about a tenth short of cores from minute 2, and the feed lagged by 10 to 25 s. CPU rose from 57 to 104 ms a robot-second, and 200 s after the stop no robot had settled.
+One then held 1,131 places and **3,328 separator sums**, where a fleet that keeps up has 132 and 224. Half of the places had a single owner. Every sum costs every robot in offers, in its index of tags and in each choice of evidence, so more robots fell behind, and kept to themselves.
+
+I had seen the sums rise in the real fleet above, blamed the handing over, and tried the mended rule only on fleets of 4 and 14, in mines too small to have many pairs of places. In this table 24 robots of `underfold` take steps of 12 to 30 s for five minutes, in virtual time, and are cut in halves for one of them.
+
+| | the most sums | terms flooded | rows of accounts at the end |
+| --- | --- | --- | --- |
+| no rule | 21 | 124 | 970 |
+| the rule | 61 | 41 | 8,903 |
+| **the rule, while there are under 16 sums and one for each 16 tags** | 49 | 120 | 1,833 |
+
+So for a whole fleet that is behind, the rule trades flooded terms, which are summed at the next heal, for nine times the rows, which last. With the bound it still serves the case of a few slow robots: twelve in a small mine flood 50 terms with or without it, and 217 with no rule.
+The bound is on what costs, and every robot sees the same count, so it needs no message.
+
+Not built: issuing no path while terms wait, as a window of a transport does. The disk's pile was only 3.5 pieces for each owner, which is about one round trip of such slow steps, so a window would save a half at most.
+
 ## What a flooded term costs
 
 | cost | how it showed | now |

@@ -52,6 +52,17 @@ def test_a_slow_custodian_holds_up_only_half_a_minute_of_path_and_a_split_floods
     table.rest().assert_exact()
 
 
+def test_an_owner_opens_no_sum_of_its_own_while_there_are_too_many(monkeypatch):
+    def opened_with(spare):
+        monkeypatch.setattr(delivery, "SPARE_SUMS", spare)
+        table = behind_a_slow_custodian(75)
+        before = table.status(2).engine["sums"]
+        table.run_for(70.0)
+        return table.status(2).engine["sums"] - before
+
+    assert opened_with(delivery.SPARE_SUMS) > 0 == opened_with(-1000)
+
+
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.long) for seed in (2, 3, 4))])
 def test_a_fleet_that_is_behind_floods_no_more_when_it_splits_and_soon_has_few_sums_again(seed):
     table = Table(demo(4, seed, **SMALL, duration_s=420), seed=seed)
