@@ -20,7 +20,7 @@ def merged(ranges: Ints) -> Ints:
     ordered = ranges[np.argsort(ranges[:, 0], kind="stable")]
     reach = np.maximum.accumulate(ordered[:, 1])
     gaps = ordered[1:, 0] > reach[:-1] + 1
-    return np.column_stack([ordered[np.r_[True, gaps], 0], reach[np.r_[gaps, True]]])
+    return np.column_stack([ordered[np.append(True, gaps), 0], reach[np.append(gaps, True)]])
 
 
 def within(ranges: Ints, seqs: Ints) -> Bools:

@@ -31,6 +31,10 @@ class Former:
     def term(self) -> Addressed:
         return Addressed.from_bytes(self.body)
 
+    @cached_property
+    def first_owner(self) -> int:
+        return int(self.account.ranges[0, 0])
+
     @property
     def account(self) -> Account:
         return self.term.share.account
@@ -50,7 +54,8 @@ def standing_in(
 ) -> list[Former]:
     """Those that have most of that sum's boundary, and whose needs are met."""
     boundary, found = held.account(BOUNDARY).ranges, list[Former]()
-    parts = (x for x in formers if rows_meet(x.account.ranges[:1], boundary))
+    owners = {*boundary[:, 0].tolist()}
+    parts = (x for x in formers if x.first_owner in owners and rows_meet(x.account.ranges[:1], boundary))
     for former in sorted(parts, key=lambda x: (-x.account.size, x.body)):
         rows = former.account.ranges
         is_apart = not any(rows_meet(rows, other.account.ranges) for other in found)

@@ -19,6 +19,7 @@ _COLUMNS, _CORRELATION_STEPS = 8, 64
 _GRID, _ROW_BITS, _TARGET_STEP, _BIAS_STEP = -10, 13, -13, -4
 _JOINT_ROW_BITS = 17  # Raw path pulls by a sigma or two, which any error in the root turns into a bend.
 _SAME_SIGMAS, _SAME_SHARE = 2.0**-8, 0.01  # Of the pin's mean, and of each row of its root.
+_NO_COVER = Cover()
 
 
 class Basis(NamedTuple):
@@ -107,10 +108,9 @@ def outdated_by(body: bytes) -> tuple[int, int] | None:
 
 
 def _outdated_by(columns: list[Ints]) -> tuple[int, int] | None:
-    head, _, needs = columns[:3]
-    if len(head) < 5:
+    if len(head := columns[0].tolist()) < 5:
         return None
-    first = int(head[3] + needs.sum())
+    first = head[3] + sum(columns[2].tolist())
     return first, ONWARDS if head[4] else first
 
 
@@ -120,8 +120,8 @@ def beyond(body: bytes) -> Beyond:
 
 
 def _beyond(columns: list[Ints]) -> Beyond:
-    head, with_end = columns[0], columns[1][2:] / _CORRELATION_STEPS
-    return Beyond(0 if len(head) % 2 else int(head[-1]) // 2, (*with_end.tolist(),))
+    head, with_end = columns[0], (steps / _CORRELATION_STEPS for steps in columns[1].tolist()[2:])
+    return Beyond(0 if len(head) % 2 else int(head[-1]) // 2, (*with_end,))
 
 
 def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
@@ -145,10 +145,12 @@ def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Stateme
         variance = 0 if factor.bias is None else columns[at + _COLUMNS - 1][-1]
         noise = Calibration(np.empty(0), 1.0, variance) if variance else None
         claim = Claim(name, Kind.CONDITIONAL, factor, calibration=noise)
-        needed = np.column_stack([0 * needs + owner, needs])
+        needed = np.array([(owner, seq) for seq in needs.tolist()], np.int64).reshape(-1, 2)
         window, rest = (pose - back, pose + ahead), _beyond(columns[at:])
         unsure = (pose, pose) if rest.with_end else None
-        said.append(Statement(claim, Cover(), needed, (), window, _outdated_by(columns[at:]), unsure, *rest))
+        said.append(
+            Statement(claim, _NO_COVER, needed, (), window, _outdated_by(columns[at:]), unsure, *rest)
+        )
     return said
 
 

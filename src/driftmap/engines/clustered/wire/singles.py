@@ -61,7 +61,7 @@ _KINDS = {Form.STEP: Kind.PIECE, Form.TILT: Kind.PIECE} | dict.fromkeys(
     (Form.TRUSTED_CLOSURE, Form.TRUSTED_SIGHTING, Form.TRUSTED_POSITION), Kind.TRUSTED
 )
 _EMPTY, _TILTS = (Form.START, Form.REJECTED), (Form.TILT, Form.DOUBTFUL_TILT)
-_NAMES_A_PEER = (Form.CLOSURE, Form.TRUSTED_CLOSURE, Form.PEER_SIGHTING)
+NAMES_A_PEER = (Form.CLOSURE, Form.TRUSTED_CLOSURE, Form.PEER_SIGHTING)
 
 
 class Single(NamedTuple):
@@ -147,7 +147,7 @@ def write(singles: Sequence[Single], seq: int, pose: int) -> list[list[int]]:
         if single.form != Form.SURVEY:
             poses.append(single.pose - pose)
             pose = single.seen if single.form == Form.STEP else single.pose
-        if single.form in _NAMES_A_PEER:
+        if single.form in NAMES_A_PEER:
             others.append(single.peer)
         if single.rank:  # No id is negative.
             others.append(-single.rank)
@@ -180,7 +180,7 @@ def read(group: Group, columns: Sequence[Ints], seq: int, pose: int) -> list[Sin
             continue
         if form != Form.SURVEY:
             at = pose = pose + next(poses)
-        if form in _NAMES_A_PEER:
+        if form in NAMES_A_PEER:
             peer = next(others)
         if form == Form.STEP:
             seen = pose = at + next(poses) + 1
@@ -206,7 +206,7 @@ def statement(
         cover = Cover(ranges, ranges[0, :1]) if form == Form.REJECTED else Cover(ranges, taken_s=taken_s)
         return Statement(None, cover)
     anchor = MINE if form in (Form.PRIOR, Form.SURVEY) else (owner, pose)
-    other = peer if form in _NAMES_A_PEER else owner, pose if form == Form.PRIOR else seen
+    other = peer if form in NAMES_A_PEER else owner, pose if form == Form.PRIOR else seen
     target, name = np.zeros(len(root)), (owner, int(Subject.SINGLE), seq, 0)
     no_poses = np.empty((0, group.size))
     if form < Form.SIGHTING:
