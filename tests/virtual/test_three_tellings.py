@@ -1,12 +1,8 @@
 """Three lives of one robot share its path with different cuts, and the last has the shortest log."""
 
 from driftmap.virtual.aims import AIMS
-from tests.open_bugs import open_violation
 from tests.virtual.test_search import require_no_violation
 
 
-@open_violation(
-    "lost", r"robot \d has lost for good \d+ measurements of robot 0", "journal/bugs/bug-three-tellings.md"
-)
 def test_a_third_telling_costs_the_longest_nothing():
     require_no_violation(AIMS["second-lives"](7734018))
