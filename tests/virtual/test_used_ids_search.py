@@ -5,7 +5,6 @@ import pytest
 from driftmap.engines.clustered.issuing.marks import Marks
 from driftmap.virtual.aims import used_ids
 from driftmap.virtual.used_ids import trial_of
-from tests.open_bugs import open_bug
 
 
 def test_closures_that_the_first_vehicle_rejected_unnamed_go_to_the_second():
@@ -35,7 +34,6 @@ def test_a_closure_may_go_to_the_other_vehicle_only_if_it_fits_that_one_too():
 
 
 @pytest.mark.long
-@open_bug("false_settled", "a term names whichever of two running vehicles holds their id's record")
 def test_a_closures_term_follows_the_vehicle_that_answered_it():
     violation = trial_of(used_ids(34027), "clustered").run().violation
     assert violation is None, str(violation)

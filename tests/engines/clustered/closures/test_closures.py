@@ -10,7 +10,7 @@ from driftmap.engines.clustered.closures import promotion
 from driftmap.engines.clustered.wire.letters import Ask, decode
 from driftmap.model.measurements import Closure, Sighting
 from driftmap.model.messages import MAX_LETTER_BYTES
-from tests.engines.clustered.closures.bench import Bench, batch_of, convoy, scattered
+from tests.engines.clustered.closures.bench import Bench, SummedPath, batch_of, convoy, scattered
 from tests.engines.clustered.drives import drive
 
 POSES = 500
@@ -399,3 +399,20 @@ def test_a_tight_closure_has_no_term_while_a_raw_one_with_an_absent_robot_pulls_
     assert len(bench.settle().promoted) == 1
     bench.reach = {0: {0}, 1: reach, 2: reach}
     assert len(bench.settle().terms) == is_term
+
+
+@pytest.mark.parametrize("is_the_same", [True, False], ids=["the same drive", "another"])
+def test_an_end_that_a_keeper_gives_back_vouches_for_nothing(is_the_same):
+    """The answer is lost, and a vehicle with an empty disk takes the id, a metre further on or not."""
+    logs = convoy(2, POSES, APART[:1]) | {2: drive(2, 2)}
+    bench = Bench(2, logs, has_keepers=True)
+    bench.carry = lambda mail: [x for x in mail if (x.sender, x.recipient) != (1, 0)]
+    bench.settle()
+    bench.paths[1] = SummedPath(2, drive(2, POSES, 1, start_m=0.0 if is_the_same else 1.0))
+    bench.start(1, notes={})
+    bench.carry = lambda mail: [x for x in mail if {x.sender, x.recipient} != {0, 1}]
+    assert bench.settle().robots[1].answered() == {(0, seq := closures_of(logs[0])[0].seq)}
+    bench.carry = list
+    bench.settle(60.0)
+    assert bench.includes(0, np.array([seq]))[0] == is_the_same
+    assert bench.forces(1).any() == is_the_same
