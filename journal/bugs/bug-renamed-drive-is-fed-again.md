@@ -19,4 +19,9 @@ The first version of that renounced every life of the copy's log, and so erased 
 **A beginning alone** still counted twice, as 300 measurements did in a test, since a copy needed every first mark up to seq 511. Now it needs those that it is long enough to have, as far as one beyond the drive's first step.
 Two drives may begin with the same surveys and prior, but equal steps are no chance. That costs nothing (`test_nor_does_its_beginning_alone`, for 8 to 511 measurements).
 
-Fewer than eight are not known. A holder has marks at the first prior and the first step, but can't tell which is which. Taking a prior for a step would call a second vehicle at the same dock a copy, and `rename` would then cut its drive.
+**Fewer than eight** were still not known. A holder has marks at the first prior and the first step, but can't tell which is which, and a first step of zero is no proof either: two vehicles may stand at one dock.
+But `rename` has the log. So its last word has the mark at the drive's *first reading*, which is its first sighting or closure, or its first step that moves. A life that agrees with that marks it too, and is a copy from there on.
+That is 5 B, once for each rename. Having every life mark its first reading would also catch a copy that died before the rename, but would cost each start a mark, and often a record.
+
+What comes before the first reading can't be told from a second vehicle's log, and adds nothing to the map: equal surveys count once anyway, and a prior that nothing is tied to moves no tag.
+`test_a_vehicle_that_has_only_stood_at_the_same_dock_is_no_copy` has that other world. Renames by earlier releases have no such mark, and keep the rule above.
