@@ -22,7 +22,20 @@ Those lives have ended. What else arrives of theirs is treated as 0.5.0 would ha
 
 **Checked** on 67 more folders that 0.5.0 made in virtual time, in ten shifts of eight kinds. Each is of a listener in the middle of a lossy contact, with a relic or something left out. Sixty open whole, two of them by this record.
 
-**Left.** The other seven are of one shift, in which sightings are posted 20 s late, and of two states. One loses a closure, and the other 27 measurements of path while it gains more. In both the first choice is that of 0.5.0, with rough pins in it.
-So the difference seems to be the guard on those, which has been changed in both directions since. We did not trace it further. To follow 0.5.0 there would take its whole guard, which has left a tag 60 mm off.
+**The rest,** all among sightings that are posted 20 s late. We had blamed the guard on rough pins. Four shifts of that kind gave 55 folders, of which 11 lost something, and the worst 1,304 measurements.
 
-**Test.** `tests/engines/clustered/release_0_5/test_half_heard.py`, on those two folders.
+| folders | loss | cause | now |
+| --- | --- | --- | --- |
+| 3 | 13 to 1,304 | The first review dropped relics, since a choice with rough pins did without them. The belief then found those pins too rough, and had nothing to fall back on | whole |
+| 5 | one closure | Its pin is inside a raw piece. Release 0.5.0 reckoned nothing for that, and today's guard finds that it may move the map by 7 mm a sigma | left out, and listed |
+| 2 | 27, for 525 more | A sum has come without the pin at its end. A belief can use the sum or the raw piece beyond it, and not both. Release 0.5.0 overrated its rough pins, and took the smaller choice | the same |
+| 1 | one closure | Release 0.5.0 loses it too when it opens that folder | the same |
+
+The first is no fault of the upgrade: any robot could delete relics so in the middle of a contact, and lose their evidence for good if the owner then died.
+So a review whose choice has rough pins also keeps what the choice without them takes. Keeping only what the review's *first* choice had used mended two of the three, as the exact choice draws on other relics again.
+That costs a second choice in a review, only while an owner has rough pins.
+
+In the other seven the answer is right about the evidence that it states, every record stays on the disk, and all is used when the owner is heard again.
+To follow 0.5.0 there would take its guard, which has left a tag 60 mm off while the robot said "settled".
+
+**Test.** `tests/engines/clustered/release_0_5/test_half_heard.py`, on the first two folders and one of the three.

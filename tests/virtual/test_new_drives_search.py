@@ -66,3 +66,7 @@ def test_only_a_strangers_closures_to_poses_of_both_drives_may_leave():
     assert owner == 1 and {log[seq].peer for first, last in ranges for seq in np.arange(first, last + 1)} == {
         0
     }
+
+
+def test_a_robot_that_ignores_its_log_keeps_the_cuts_that_it_had_made_in_its_backups_path():
+    assert violation_of(43080) is None

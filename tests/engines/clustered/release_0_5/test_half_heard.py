@@ -1,6 +1,7 @@
 """Folders of release 0.5.0 whose robot was killed when it had heard only part of a peer's change.
 
-Each is of three vehicles and a relay in 3D. `answer.json` has what that release then used, alone.
+The first two are of three vehicles and a relay in 3D. The third is of a listener beside two vehicles that post
+their sightings late. `answer.json` has what that release then used, alone.
 """
 
 import json
@@ -14,10 +15,10 @@ from driftmap.virtual import VirtualFleet
 from tests.engines.clustered.release_0_2.test_upgrade import Folder, Returning
 from tests.engines.clustered.release_0_5.stored import packed_folders
 
-NEWCOMER = 9
+NEWCOMER = 19
 
 
-@pytest.mark.parametrize("name", ["half_heard_path", "half_heard_closures"])
+@pytest.mark.parametrize("name", ["half_heard_path", "half_heard_closures", "half_heard_rough_pins"])
 def test_it_uses_all_that_it_did_at_every_start_and_so_does_a_newcomer(tmp_path, name):
     with tarfile.open(packed_folders(name)) as packed:
         packed.extractall(tmp_path, filter="data")
