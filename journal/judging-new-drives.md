@@ -47,7 +47,7 @@ The aim was 200 fresh schedules of each kind with no violation, and it is missed
 | --- | --- | --- | --- | --- |
 | `new-drives` | 41000 | 120 | 3 | two bugs and the judge, all mended |
 | | 42000 | 134 | 4 | two bugs and the judge, mended, and one `protection_m` |
-| | 43000 | 100 | 2 | 43080 and 43084, [not traced](leads.md) |
+| | 43000 | 100 | 2 | 43080 and 43084, [mended since](bugs/bug-five-schedules-with-two-drives.md) |
 | `used-ids` | 31000 and 31100 | 120 | 3 | a bug and the judge, mended, and one `protection_m` |
 | | 33000 | 150 | 3 | the judge twice, and one `protection_m` |
-| | 34000 | 135 | 4 | [one open bug](bugs/bug-term-names-the-wrong-twin.md), and 34035, 34041 and 34070, not traced |
+| | 34000 | 135 | 4 | [a twin's end](bugs/bug-term-names-the-wrong-twin.md), and 34035, 34041 and 34070, mended since |

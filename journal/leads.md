@@ -51,6 +51,3 @@ None of these has been traced, and most were seen once or only read.
 - Odometry that was held for 1 s among tags left the mine's frame for good in five of nine drives, in virtual time. A late camera disputed sound tags in two of six.
 - Two sound odometries in 3D listed a conflict. Odometry that was stamped in batches gave 9 sigma in `/v1/nearby`. Each was run once.
 - An older script that replaces a disk once got no map from a robot for 450 s, on busy cores. It passed when it was run again, and may have lost its port.
-- In seed 43084 of `new-drives` the robot with the new drive is 7.1 mm and 1.88 mrad from the batch solution before its rename, and in 43080 it drops three of a stranger's measurements. In 34070 of `used-ids` a closure goes to the wrong vehicle. None was traced.
-- In seed 34035 of `used-ids` a robot that has lost its notes lacks one of its own closures, 1.3 s after its start. It was not traced.
-- In seed 34041 of `used-ids` a wiped robot that is still fetching the map has a tag at 0.90 of the batch's sigma. Its queries still wait then. It was not traced.

@@ -1,6 +1,7 @@
 """Two vehicles run under the id 0, and each has closures to robot 1, under seqs among the other's."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure
@@ -38,3 +39,22 @@ def test_the_peer_ends_with_each_drives_forces_once(apart, meets_s, seqs):
     before = table.snapshot(1)
     table.reboot(1)
     table.rest().assert_same(before)
+
+
+@pytest.mark.parametrize(("apart_m", "is_redirected"), [(0.2, True), (0.05, False)])
+def test_a_closure_that_fits_both_goes_to_the_newcomer_only_if_it_fits_far_better(apart_m, is_redirected):
+    """The two vehicles start so far apart, and the closure has a sigma of 5 cm."""
+    to_second = replace(closure(10, 0, 10, [apart_m - 1.0, 0.0, 0.0], t=8.0), trusted=True)
+    logs = {0: drive(150, 1), 1: renumbered([*drive(150, 2, 1.0), to_second])}
+    table = Table(logs | {NEW_ID: later(drive(150, 5, apart_m), 1.0)})
+    table.run_for(0.01)
+    table.misnamed[NEW_ID] = 0
+    table.wipe(NEW_ID)
+    table.isolate(NEW_ID)
+    table.restart(NEW_ID)
+    table.run_until(15.0)
+    table.rename(NEW_ID, NEW_ID, 0)
+    table.heal()
+    table.restart(NEW_ID)
+    table.rest().assert_exact()
+    assert table.snapshot(1).evidence.redirected.tolist() == [[1, len(logs[1]) - 1, NEW_ID]] * is_redirected

@@ -1,7 +1,7 @@
 """Folders of release 0.5.0 whose robot was killed when it had heard only part of a peer's change.
 
-The first two are of three vehicles and a relay in 3D. The third is of a listener beside two vehicles that post
-their sightings late. `answer.json` has what that release then used, alone.
+The first two are of three vehicles and a relay in 3D. The third is of a listener beside two vehicles that
+post their sightings late. `answer.json` has what that release then used, alone.
 """
 
 import json

@@ -4,15 +4,16 @@ It has only an id and a pose number, and each drive may have such a pose. So eac
 every belief tests the closure against all of them, in a solve that has no such closure. No clock is asked and
 the owner has no say, so the verdict is a function of the evidence that is held.
 
-A closure goes to the one drive that it fits, or that is left when the others refute it. If all refute it, it
-is rejected. If the tests can't tell, it stays with the one drive that had pinned its pose under that id.
-If two had, it stays out of the belief, and is listed as left out.
+A closure goes to the one drive that it fits, or fits far better, or that is left when the others refute it.
+If all refute it, it is rejected. If the tests can't tell, it stays with the one drive that had pinned its
+pose under that id. If two had, it stays out of the belief, and is listed as left out.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import pairwise
+from math import inf, log
 
 import numpy as np
 
@@ -32,6 +33,7 @@ from driftmap.outliers.belief import Belief
 
 # Two drives in one tunnel may be this near. A test that can't see so much speaks for neither.
 TELLING_M = 1.0
+_DECISIVE = 2 * log(100)  # In a cost: the one reading is then a hundred times as likely as the other.
 
 
 @dataclass
@@ -41,6 +43,7 @@ class _Reading:
     factor: Factor
     fits: bool = False
     is_refuted: bool = False
+    cost: float = inf  # Twice the negative logarithm of its likelihood, but for a constant.
     beside: list[Factor] = field(default_factory=list)  # Its owner's closures just before and after it.
 
 
@@ -116,7 +119,8 @@ def _meant(
     posted, has_unnamed = named[0], named[0] in drives.unnamed
     possible = [x for x in drives.ids_for(*named) if x not in readings or not readings[x].is_refuted]
     tested = [x for x in possible if x in readings]
-    if len(fitting := [x for x in tested if readings[x].fits]) == 1:
+    least = min((readings[x].cost for x in tested if readings[x].fits), default=inf)
+    if len(fitting := [x for x in tested if readings[x].fits and readings[x].cost < least + _DECISIVE]) == 1:
         return fitting[0]
     if tested == possible and not (fitting or has_unnamed):
         # If all refute closures that agree, something else may be false. The belief will judge.
@@ -181,7 +185,9 @@ def _test(group: Group, readings: Sequence[_Reading], belief: Belief) -> None:
         slopes = np.concatenate([for_own, for_named], 2)
     spreads = slopes @ covariances @ slopes.mT
     for reading, residual, spread, is_telling in zip(readings, residuals, spreads, are_telling, strict=True):
-        reading.is_refuted = not _passes(residual, spread + _noise(reading.factor), belief)
+        covariance = spread + _noise(reading.factor)
+        reading.is_refuted = not _passes(residual, covariance, belief)
+        reading.cost = _square(residual, covariance, belief) + np.linalg.slogdet(covariance)[1]
         reading.fits = bool(is_telling) and not reading.is_refuted
 
 
@@ -204,7 +210,11 @@ def _agree(group: Group, one: Factor, other: Factor, belief: Belief) -> bool:
 
 
 def _passes(residual: Floats, covariance: Floats, belief: Belief) -> bool:
-    return bool(residual @ regular.solve(covariance, residual) <= gate(len(residual)) * belief.inflation)
+    return _square(residual, covariance, belief) <= gate(len(residual))
+
+
+def _square(residual: Floats, covariance: Floats, belief: Belief) -> float:
+    return float(residual @ regular.solve(covariance, residual) / belief.inflation)
 
 
 def _noise(factor: Factor) -> Floats:
