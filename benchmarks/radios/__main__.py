@@ -19,10 +19,9 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.radios.meter import Meter
-from benchmarks.radios.tape import LIFE, Tape
+from benchmarks.radios.tape import LIFE, Tape, compose_once
 from driftmap.audit.network import Network as Graph
 from driftmap.audit.network import _across
-from driftmap.engines.clustered.wire.sums import compose
 from driftmap.exchange import Exchange
 from tests.exchange.network import Network
 
@@ -45,7 +44,7 @@ class TimedExchange(Exchange):
 
 
 class Replay(Network):
-    exchange, compose = TimedExchange, staticmethod(compose)
+    exchange, compose = TimedExchange, staticmethod(compose_once)
 
     def __init__(self, tape, start_s, seed, late_s, meter):
         self.late_s, self.lateness_s, self.chance = late_s, {}, random.Random(seed)
@@ -174,19 +173,47 @@ class Span:
             print(f"  bytes: {listed(self.kinds(sent), scale)}")
 
 
+class Marks:
+    """When each robot of a group has routes to the rest, and has what any of them held at the stop."""
+
+    def __init__(self, replay, group):
+        self.replay, self.group, self.prefixes, self.versions = replay, group, Counter(), Counter()
+        for prefixes, versions in map(replay.holdings, group):
+            self.prefixes |= prefixes
+            self.versions |= versions
+        self.times_s = {"routes": {}, "earlier sums": {}, "earlier records": {}}
+
+    def look(self):
+        for robot in self.group:
+            prefixes, versions = self.replay.holdings(robot)
+            routes = self.replay.nodes[robot].reachable.issuperset(self.group)
+            found = routes, _has(versions, self.versions), _has(prefixes, self.prefixes)
+            for times_s, holds in zip(self.times_s.values(), found, strict=True):
+                if holds:
+                    times_s.setdefault(robot, self.replay.now_s)
+
+
+def _has(held, wanted):
+    return all(held.get(key, 0) >= count for key, count in wanted.items())
+
+
 def stop(replay):
     """Plays until the largest group agrees."""
     span = Span(replay)
     replay.play(1.0)
     graph = Graph(replay.nodes, replay.up.values())
     group = graph.groups()[0]
+    marks = Marks(replay, group)
     last_s = max(sent.at_s for sent in replay.tape if sent.records or sent.increments)
     while replay.now_s < last_s or any(replay.holdings(x) != replay.holdings(group[0]) for x in group):
         replay.play(replay.now_s + 0.5)
+        marks.look()
         assert replay.now_s < last_s + 90, "the robots never agree"
     span.report("after the stop, a robot", len(replay.nodes))
     held_s = [replay.heard_s[robot] for robot in group]
     print(f"  all is sent by {last_s:.1f} s and held by {spread(held_s)}, {graph.hops(group)} hops across")
+    for name, times_s in marks.times_s.items():
+        print(f"  {name} by {spread([*times_s.values()])}")
     took_s, pairs, behind = tightest_cut(graph, span.sent)
     links = [pair for pair in pairs if frozenset(pair) in graph.rates()]
     print(f"  the tightest cut is busy for {took_s:.1f} s: {len(links)} links, as {links[0]}, into {behind}")
@@ -197,17 +224,24 @@ def stop(replay):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("run", type=Path)
+    parser.add_argument(
+        "--until", type=float, default=28, help="seconds after the stop at which the tape ends"
+    )
     parser.add_argument("--haste", type=float, default=1.0, help="how much sooner engines act after the stop")
     parser.add_argument(
         "--late", type=float, default=0.03, help="mean seconds by which robots then wake late"
     )
+    parser.add_argument("--last-words", action="store_true", help="and send only their last state")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--warm", type=float, default=14, help="seconds before anything is measured")
-    parser.add_argument("--steady", type=float, default=8, help="seconds of the shift to measure")
+    parser.add_argument("--warm", type=float, default=8, help="seconds before anything is measured")
+    parser.add_argument("--steady", type=float, default=6, help="seconds of the shift to measure")
     parser.add_argument("--quick", action="store_true", help="don't meter the bytes, so that the CPU is true")
     options = parser.parse_args()
     gc.disable()  # Collecting 400 robots' heaps at once is a cost that no robot has.
-    tape, start_s = Tape(options.run, options.haste), -options.warm - options.steady
+    tape, start_s = (
+        Tape(options.run, options.until, options.haste, options.last_words),
+        -options.warm - options.steady,
+    )
     replay = Replay(tape, start_s, options.seed, options.late, None if options.quick else Meter())
     replay.play(-options.steady)
     span = Span(replay)
