@@ -1,3 +1,4 @@
+import itertools
 import random
 import sqlite3
 from contextlib import closing
@@ -319,3 +320,24 @@ def test_an_archive_that_another_program_has_open_is_left_alone(tmp_path):
             SqliteArchive(path)
     with closing(SqliteArchive(path)) as archive:
         assert archive.sums.held(1) == 1
+
+
+def test_in_a_large_group_a_short_backlog_is_offered_over_few_links_and_a_long_one_fetched_over_many():
+    network, chance = Network(31), random.Random(1)
+    for a, b in itertools.combinations(range(30), 2):
+        network.link(a, b, up=b - a <= 6)
+    for sum_ in [*range(100)] * 10:
+        network.append(30, sum_, chance.randbytes(100))
+    network.run(20)
+    for robot in range(6):
+        network.link(robot, 30)
+    assert network.run_until(lambda: agree(network), 20) < 8  # One link needs 9 s.
+
+    network.kill(30)
+    network.run(10)
+    (archive := network.archives[0]).sums.add(Difference(500, 0, 9, bytes(100)))
+    network.start(0, archive)
+    network.run(4)
+    assert agree(network)
+    peers = [peer for node in network.nodes.values() for peer in node._peers.values()]
+    assert sum(500 in peer._offers.told for peer in peers) < len(peers) / 2

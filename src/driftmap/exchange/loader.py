@@ -112,18 +112,15 @@ class Loader:
         if letters.bytes:
             spare_bytes = NEWS_SHARE_BYTES if has_sums or (has_runs and not supply.only_backlog) else 0
             self._add_letters(cargo, spare_bytes, NEW if self._channel.number % _REPEATS_EVERY else REPEAT)
+        # Closures wait for sums. And a record that waits may be replaced meanwhile, and never have to go.
+        is_awaited = sums.asks or sums.has_near
+        if are_first := has_sums and not supply.has_lists and (is_awaited or supply.only_backlog):
+            room_bytes = self.room_in(frame)
+            spare_bytes = min(supply.waiting_bytes, room_bytes // (8 if is_awaited else 2)) if has_runs else 0
+            frame.heads, frame.parts = sums.write(room_bytes - spare_bytes, cargo.sent)
         if has_runs:
-            share = (
-                1
-                if supply.has_lists
-                else 4
-                if sums.has_near
-                else 2
-                if has_sums and supply.only_backlog
-                else 1
-            )
-            frame.runs, frame.bodies, cargo.orders = supply.write_runs(self.room_in(frame) // share)
-        if has_sums:
+            frame.runs, frame.bodies, cargo.orders = supply.write_runs(self.room_in(frame))
+        if has_sums and not are_first:
             frame.heads, frame.parts = sums.write(self.room_in(frame), cargo.sent)
         if letters.bytes:
             self._add_letters(cargo, 0, SPARE)

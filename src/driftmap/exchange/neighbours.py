@@ -51,6 +51,8 @@ class Neighbours:
             max((p.supply.followed for p in up), default=0) / len(shared.streams.sources)
         )
         # What only a departed neighbour offered is not lacking. Its offer may come after it has gone.
-        if up != self.up or len(up) < sessions:
-            self.up = up
+        if up != self.up or len(up) < sessions or shared.ledger.is_offer_withdrawn:
+            self.up, shared.ledger.offered, shared.ledger.is_offer_withdrawn = up, {}, False
+            for peer in up:
+                peer.sum_fetch.recount()
             shared.streams.recount_best([peer.theirs for peer in up])

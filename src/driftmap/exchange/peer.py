@@ -22,7 +22,7 @@ from driftmap.exchange.links.channel import (
 from driftmap.exchange.loader import Cargo, Loader, tells
 from driftmap.exchange.routing.post import Posted
 from driftmap.exchange.routing.toll import Toll
-from driftmap.exchange.shared import Shared
+from driftmap.exchange.shared import KEEN_S, Shared
 from driftmap.exchange.storage.archive import Source
 from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.exchange.summing.offers import Offers
@@ -50,7 +50,7 @@ class Peer:
         streams.tables.update((id(table), table) for table in self._tables)
         self.fetch = Fetch(robot, streams, self.theirs, shared.chance.random())
         self.supply = Supply(robot, streams, (self.theirs, told, sent), self._wake)
-        self._offers = Offers(shared.ledger, shared.is_near)
+        self._offers = Offers(shared.ledger, lambda: shared.routes.near)
         self.inflow = Inflow(shared, self.fetch, self.supply, self._offers, self.theirs)
         self.repair = Repair(streams)
         self.sum_fetch = SumFetch(shared.ledger, self._offers, shared.chance.getrandbits(32))
@@ -67,7 +67,8 @@ class Peer:
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self.in_spine = True
         self._has_near_letter = self._has_sent_news = False
-        self._beaconed = self._greets = False
+        self._beaconed = self._greets = self._solicits = False
+        self._solicited_s = -math.inf
         self._told_round = 0
         self._probe_s = self._differing_s = math.inf
 
@@ -162,6 +163,11 @@ class Peer:
         if is_due and self._loader.may_have_news():
             self.urge()
 
+    def solicit(self, now_s: float) -> None:
+        """Have the neighbour offer its backlog, unless it does so anyway."""
+        if not (self.in_spine or self.stalled or self.awaits_answer) and now_s >= self._solicited_s + KEEN_S:
+            self._solicited_s, self._solicits, self.due_s = now_s, True, -math.inf
+
     def reconsider(self) -> None:
         """What was asked of another neighbour must be asked for again."""
         self.fetch.wanted_s = -math.inf
@@ -207,6 +213,9 @@ class Peer:
             self.channel.bytes_per_s = frame.pace
         for mend in frame.mends:
             self.repair.take(mend, now_s)
+        if frame.wants_offers:
+            self.asked_s = now_s
+            self.remind(True)
         if frame.absent:
             self.absentees.take(frame.absent)
 
@@ -343,7 +352,7 @@ class Peer:
                 PROBE_GAP_S + (0 if is_urgent else channel.nap_s), channel.round_trip_s / 2, silent_s / 20
             )
             return min(channel.ack_due_s, channel.sent_s + gap_s)
-        if self._greets or channel.is_unanswered:
+        if self._greets or self._solicits or channel.is_unanswered:
             return now_s  # What was lost may no longer matter, but whether the link is up does.
         if self.fetch.unsent or self.fetch.round != self._told_round or self.sum_fetch.unsent:
             return now_s
@@ -354,6 +363,7 @@ class Peer:
         """None if the only cause was offers, and there turn out to be none."""
         channel, fetch, loader, shared = self.channel, self.fetch, self._loader, self._shared
         cargo, tempo = Cargo(frame := Frame()), shared.naps.tempo
+        frame.wants_offers, self._solicits = self._solicits, False
         if (pace := channel.inward_pace).unreported:
             frame.pace, pace.unreported = pace.bytes_per_s, False
         if fetch.unsent or fetch.round != self._told_round:
@@ -369,21 +379,23 @@ class Peer:
             self._probe_s = math.inf
         has_load, is_busy = cargo.sent or cargo.orders or cargo.letters, loader.is_busy()
         if has_load or frame.follows or cargo.asks is not None or frame.sum_asks:
-            urgency = AT_ONCE if tempo.hurried or is_busy or self._has_near_letter else SOON
+            # What a leaf lacks holds up nobody else, so its loss need not show at once.
+            is_awaited = (tempo.hurried or is_busy) if self.is_relay else tempo.hurried and cargo.letters
+            urgency = AT_ONCE if is_awaited or self._has_near_letter else SOON
             self._has_near_letter = False
         elif tells(frame) or frame.mends or frame.introduced or frame.absent:
             is_pressed = shared.is_pressed(self, now_s) or loader.is_introducing
             urgency = AT_ONCE if is_pressed or frame.names else IN_PASSING
         elif doubting or self._greets or channel.is_unanswered or channel.may_greet(now_s):
             urgency = IN_PASSING
-        elif now_s >= channel.ack_due_s or frame.pace:
-            return channel.seal(encode(frame) if frame.pace else b"", None, IN_PASSING, now_s)
+        elif (has_word := frame.pace or frame.wants_offers) or now_s >= channel.ack_due_s:
+            return channel.seal(encode(frame) if has_word else b"", None, IN_PASSING, now_s)
         else:
             return None
         self._beaconed = self._greets = False
         frame.queued = self.supply.fed_cells + self.sum_supply.fresh_bytes // CELL_BYTES
         if has_load:  # More often than the neighbour reads would gain little, and a leaf can wait longer.
-            loader.small_s = now_s + (0.9 if tempo.hurried or self.is_relay else 1.9) * channel.their_nap_s
+            loader.small_s = now_s + (0.9 if self.is_relay else 1.9) * channel.their_nap_s
         # One loss must not look like a link going down.
         return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s, not is_busy)
 

@@ -23,7 +23,6 @@ from driftmap.exchange.tempo import RELAY_SHARE, Naps
 if TYPE_CHECKING:
     from driftmap.exchange.peer import Peer
 
-NEAR_HOPS = 4  # The robots that one has lately met send their terms to custodians within about so many.
 KEEN_S = 2.0  # A neighbour that asked this recently is taken to be waiting for offers.
 
 
@@ -50,8 +49,10 @@ class Shared:
         """A neighbour that feeds this many is probed when it pauses, unless air is short."""
         return math.inf if self.one_channel else RELAY_SHARE * len(self.streams.sources)
 
-    def is_near(self, robot: int) -> bool:
-        return self.routes.distance(robot) <= NEAR_HOPS
+    @property
+    def is_sparing(self) -> bool:
+        """Whether links outside the spine carry offers only to a neighbour that wants them."""
+        return self.one_channel or self.routes.is_large
 
     def is_pressed(self, peer: "Peer", now_s: float) -> bool:
         """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""
@@ -69,17 +70,18 @@ class Shared:
                 fresh if isinstance(fresh, Part) else fresh.part(0, fresh.size), (f.robot for f in followers)
             )
         elif followers:
-            is_near = self.is_near(fresh.origin)
+            is_near = fresh.origin in self.routes.near
             for follower in followers:
                 self.peers[follower.robot].sum_supply.push(fresh, is_near)
         return self.feeders.is_fed(number, self.now_s) if number else bool(followers)  # 0 is its own.
 
     def urge(self) -> None:
-        """Offer what no tree passes on: at once to those who are likely to ask, and soon to the others."""
-        onward, keen_s = self.vicinity.onward(self.came_from), self.now_s - KEEN_S
+        """Offer what no tree passes on: at once to those who are likely to ask, and soon to any others."""
+        onward = () if self.routes.is_large else self.vicinity.onward(self.came_from)
+        keen_s, is_sparing = self.now_s - KEEN_S, self.is_sparing
         for robot, peer in self.peers.items():
             is_soon = peer.in_spine or peer.asked_s > keen_s or robot in onward
-            if is_soon or not self.one_channel:
+            if is_soon or not is_sparing:
                 peer.remind(is_soon)
 
     def spread(self, stream: Stream, had: int | None, now_s: float) -> None:

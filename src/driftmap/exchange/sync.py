@@ -17,14 +17,6 @@ from driftmap.exchange.summing.ledger import Ledger
 WITHIN_S, SHARED_WITHIN_S = 4.0, 12.0  # On a shared channel everything takes longer.
 
 
-def lacking_sums(peers: Sequence[Peer]) -> dict[int, int]:
-    """By sum: the newest version on offer, if that is not held."""
-    lacking: dict[int, int] = {}
-    for peer in peers:
-        peer.sum_fetch.note_lacking(lacking)
-    return lacking
-
-
 class Sync:
     def __init__(self, streams: Streams, ledger: Ledger, within_s: float) -> None:
         self._streams, self._ledger, self._within_s = streams, ledger, within_s
@@ -45,7 +37,7 @@ class Sync:
         if is_unknown:
             self._noted_s = self._held_s = -math.inf
         if not self._strangers and any(peer.introduced for peer in up):
-            self._catch_up(lacking_sums(up), now_s)
+            self._catch_up(self._ledger.lacking(), now_s)
         self.holds = now_s <= self._held_s + self._within_s
         self.has_caught_up = self._held_s > -math.inf
 

@@ -36,7 +36,7 @@ class Tempo(NamedTuple):
     beacons_heard_per_s: float
 
 
-HURRY = Tempo(True, 0.05, 0.05, 0.125, 1, 1.0, 0.6, 0.5, 0.5, 2)  # The measurements have stopped.
+HURRY = Tempo(True, 0.05, 0.05, 0.25, 4, 1.0, 0.6, 0.5, 0.5, 2)  # The measurements have stopped.
 ECONOMY = Tempo(False, 0.125, 0.25, 0.5, 12, 5.0, 2.0, 1.0, 3.0, 2)
 # On a shared channel every datagram takes air from a dozen robots.
 SHARED_HURRY = Tempo(True, 0.5, 0.5, 0.5, 3, 2.0, 1.5, 0.5, 0.5, 2)

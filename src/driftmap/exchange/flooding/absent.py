@@ -7,6 +7,7 @@ it can't say what is missing. Its streams stand still, so they are compared at o
 import math
 import zlib
 from collections.abc import Sequence, Set
+from itertools import repeat
 
 from driftmap.exchange.flooding.repair import QUIET_S, Repair
 from driftmap.exchange.storage.archive import MemoryArchive, Source
@@ -15,14 +16,23 @@ from driftmap.exchange.wire import Absent, encode
 Digests = tuple[int, int]  # Of the prefixes, and of the records.
 
 
-def absent_sources(archive: MemoryArchive, reachable: Set[int]) -> list[Source]:
-    return sorted(x for x, prefix in archive.prefixes.items() if prefix and x[0] not in reachable)
+class AbsentSources:
+    """Those that have published anything. The list is kept for as long as the group stays as it is."""
 
+    def __init__(self, archive: MemoryArchive) -> None:
+        self._archive, self._known = archive, list[Source]()
+        self._grounds: tuple[Set[int], int] | None = None
 
-def digests_of(archive: MemoryArchive, sources: Sequence[Source]) -> Digests:
-    prefixes = [(*source, archive.prefixes[source]) for source in sources]
-    records = [archive.digests.get(source, 0) for source in sources]
-    return zlib.crc32(encode(prefixes)), zlib.crc32(encode(records))
+    def review(self, reachable: Set[int]) -> tuple[list[Source], Digests]:
+        prefixes, digests = self._archive.prefixes, self._archive.digests
+        if self._grounds != (grounds := (reachable, len(prefixes))):
+            self._grounds, self._known = grounds, sorted(x for x in prefixes if x[0] not in reachable)
+        sources = [*filter(prefixes.get, self._known)]
+        held = sources, [*map(prefixes.get, sources)]
+        return sources, (
+            zlib.crc32(encode(held)),
+            zlib.crc32(encode([*map(digests.get, sources, repeat(0))])),
+        )
 
 
 class Absentees:

@@ -10,6 +10,7 @@ import msgspec
 from driftmap.exchange import varints
 from driftmap.exchange.flooding import scans
 from driftmap.exchange.flooding.fetch import Unnamed
+from driftmap.exchange.flooding.runs import CELL_BYTES
 from driftmap.exchange.flooding.scans import (
     BACKLOG,
     FRESH,
@@ -91,6 +92,12 @@ class Supply:
     def is_busy(self) -> bool:
         """Whether there is a datagram's worth to send, or anything that was asked for or lost."""
         return self.fed_cells >= _DATAGRAM_CELLS or self.orders > len(self._feeding)
+
+    @property
+    def waiting_bytes(self) -> int:
+        """Roughly. What was asked for counts as a datagram."""
+        is_asked = self.orders > len(self._feeding)
+        return MAX_PAYLOAD_BYTES if is_asked else _LEAST_RUN_BYTES + self.fed_cells * CELL_BYTES
 
     def note_held(self, number: int, cells: int) -> None:
         """The neighbour sent these itself, so it needs no offer of them."""

@@ -18,6 +18,8 @@ LAGGING_COST = _LAG_COST + STEADY_COST
 COSTS = *range(STEADY_COST, SHAKY_COST + 1), LAGGING_COST
 NO_ROUTE = 2**30
 HELD_UP_SHARE = 0.1
+NEAR_HOPS = 4  # The robots that one has lately met send their terms to custodians within about so many.
+LARGE_GROUP = 24  # Robots. In a smaller one, every link is a good part of all that there are.
 
 Table = NDArray[np.int32]
 
@@ -57,7 +59,7 @@ class Routes:
     """The graph of links as this robot knows it. Answers change only in `refresh`."""
 
     def __init__(self, robot: int) -> None:
-        self.reachable = frozenset([robot])
+        self.reachable = self.near = frozenset([robot])
         self.stale = False
         self.held_up = False  # Whether a good share of the group is heard only through robots that lag.
         # Whether a robot in reach lists one that is not, whose own list may be on its way.
@@ -106,11 +108,17 @@ class Routes:
         self._best = best.tolist()
         in_reach = np.flatnonzero(best < NO_ROUTE)
         self.held_up = bool(np.count_nonzero(best[in_reach] >= 2 * _LAG_COST) > HELD_UP_SHARE * len(in_reach))
+        near = in_reach[best[in_reach] % _LAG_COST <= NEAR_HOPS]
+        self.near = frozenset([self._ids[place] for place in near.tolist()])
         is_listed = np.arange(self._ends.shape[1]) < self._degrees[in_reach, None]
         self.has_loose_ends = bool((best[self._ends[in_reach][is_listed]] == NO_ROUTE).any())
         if in_reach.tobytes() != self._in_reach:
             self._in_reach = in_reach.tobytes()
             self.reachable = frozenset([self._ids[place] for place in in_reach.tolist()])
+
+    @property
+    def is_large(self) -> bool:
+        return len(self.reachable) > LARGE_GROUP
 
     def distance(self, robot: int) -> int:
         """In hops, with a shaky or crowded link counting as several; NO_ROUTE if out of reach."""

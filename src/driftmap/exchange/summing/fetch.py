@@ -35,25 +35,24 @@ class SumFetch:
         self._since: dict[int, tuple[int, float]] = {}  # By sum: the version held, and the batch it is in.
         self._serial = 0
 
-    def note_lacking(self, lacking: dict[int, int]) -> None:
-        """Raise those versions to any newer than this robot's that the neighbour has offered or passed on."""
-        versions, theirs, passed = self._ledger.versions, self._theirs, self._passed
+    def recount(self) -> None:
+        """Note again what the neighbour has offered or passed on."""
+        offered, theirs, passed = self._ledger.offered, self._theirs, self._passed
         for sum_ in self._wanted:
-            newest = max(theirs.get(sum_, 0), passed.get(sum_, 0))
-            if newest > (lacking.get(sum_) or versions.get(sum_, 0)):
-                lacking[sum_] = newest
+            offered[sum_] = max(offered.get(sum_, 0), theirs.get(sum_, 0), passed.get(sum_, 0))
 
     def take_offers(self, offers: bytes, now_s: float, grace_s: float) -> None:
-        versions, theirs = self._ledger.versions, self._theirs
+        versions, offered, theirs = self._ledger.versions, self._ledger.offered, self._theirs
         for sum_, version, kind, is_near in self._offers.read(offers):
-            (self._near.add if is_near else self._near.discard)(sum_)
             table = self._coming if kind == COMING else theirs
-            if version > table.get(sum_, 0):
-                table[sum_] = version
-                if (lag := version - versions.get(sum_, 0)) > 0:
-                    self._want(
-                        sum_, version, now_s + (grace_s if kind == FED and lag <= FRESH_VERSIONS else 0)
-                    )
+            if version <= table.get(sum_, 0):
+                continue
+            table[sum_] = version
+            if (lag := version - versions.get(sum_, 0)) > 0:
+                (self._near.add if is_near else self._near.discard)(sum_)
+                self._want(sum_, version, now_s + (grace_s if kind == FED and lag <= FRESH_VERSIONS else 0))
+                if kind != COMING and version > offered.get(sum_, 0):
+                    offered[sum_] = version
 
     def take_parts(self, parts: Sequence[Part], now_s: float, grace_s: float) -> None:
         ledger, pending, told = self._ledger, self._pending, self._offers.told
@@ -63,7 +62,7 @@ class SumFetch:
                 self.progress_s = self.wanted_s = now_s
             if not part.span:  # The neighbour has nothing to give after all.
                 self._passed.pop(sum_, None)
-                self._theirs[sum_] = stop
+                self._theirs[sum_], ledger.is_offer_withdrawn = stop, True
                 self._end(sum_, now_s)
                 self._want(sum_, stop, now_s + (0 if stop > ledger.versions.get(sum_, 0) else grace_s), True)
                 continue
@@ -73,6 +72,7 @@ class SumFetch:
                     told[sum_] = stop
                 continue
             self._passed[sum_] = max(stop, self._passed.get(sum_, 0))
+            ledger.offered[sum_] = max(stop, ledger.offered.get(sum_, 0))
             self._want(sum_, stop, now_s + grace_s, is_moving=part.size > 0)  # What is missing may yet come.
             if was_asked and part.size:
                 pending[sum_] = pending[sum_][0], part.size - part.offset - len(part.data)
@@ -121,6 +121,7 @@ class SumFetch:
                 self._since.pop(sum_, None)
                 self._passed.pop(sum_, None)
                 self._coming.pop(sum_, None)
+                self._near.discard(sum_)
             elif (due_s := wanted[sum_][0]) > now_s:
                 next_s = min(next_s, due_s)
             else:

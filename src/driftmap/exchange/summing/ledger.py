@@ -49,12 +49,22 @@ class Ledger:
         self.unfed: set[int] = set()  # The sums whose last change no tree passes on.
         self.transfers: dict[int, list[Transfer]] = {}  # By sum: unfinished, or ahead of their turn.
         self.asked: set[int] = set()  # The sums that some neighbour is being asked for.
+        self.offered: dict[
+            int, int
+        ] = {}  # By sum: the newest version that a neighbour has, until it is held.
+        self.is_offer_withdrawn = False
         self.waiting: dict[Callable[[], None], None] = {}  # To call when any transfer moves on.
         self.new_bytes = self.repeated_bytes = 0
         self.numbers: dict[int, int] = {}  # By sum: what this robot calls it on the radio.
         self.origins: dict[int, int] = {}  # By sum.
         self._served: dict[int, int] = {}  # By sum: a version that may be a neighbour's only boundary.
         self._composed: dict[tuple[int, int, int], Transfer] = {}
+
+    def lacking(self) -> dict[int, int]:
+        """By sum: the newest version on offer, if that is not held."""
+        held = self.versions.get
+        self.offered = {sum_: version for sum_, version in self.offered.items() if version > held(sum_, 0)}
+        return self.offered.copy()
 
     def to_secure(self, increments: Iterable[Increment]) -> list[Difference]:
         """The robot's own increments, after any that the disk refused before."""

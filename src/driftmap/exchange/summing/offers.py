@@ -5,9 +5,10 @@ version. The code is sixteen times the step from the last number, plus two flags
 """
 
 from collections.abc import Callable, Container, Iterable, Iterator
+from itertools import islice, takewhile
 
 from driftmap.exchange import varints
-from driftmap.exchange.summing.heads import NO_ORIGIN, Names
+from driftmap.exchange.summing.heads import Names
 from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.wire import Malformed
 
@@ -18,8 +19,8 @@ _BYTES, _ID_BYTES = 5, 7  # Of an offer, in any likely fleet.
 
 
 class Offers:
-    def __init__(self, ledger: Ledger, is_near: Callable[[int], bool]) -> None:
-        self._is_near = is_near  # Of a robot.
+    def __init__(self, ledger: Ledger, near: Callable[[], Container[int | None]]) -> None:
+        self._near = near  # Robots.
         self._ledger, self.names = ledger, Names(ledger.numbers)
         self.theirs: dict[int, int] = {}  # By sum: a version that the neighbour holds,
         self.told: dict[int, int] = {}  # and one that either side has offered or sent to the other.
@@ -33,44 +34,52 @@ class Offers:
 
     def gather(self, is_all: bool) -> None:
         """Make ready to offer all that has changed, or only what no tree passes on."""
-        ledger, unsent, told = self._ledger, self.unsent, self.told
-        versions, transfers, unfed = ledger.versions, ledger.transfers, ledger.unfed
-        since = self._serial if is_all else self._unfed_serial
-        for sum_, serial in reversed(ledger.changed.items()):
-            if serial <= since:
-                break
-            if (is_all or sum_ in unfed) and (versions.get(sum_, 0) > told.get(sum_, 0) or sum_ in transfers):
-                unsent.setdefault(sum_, False)
+        ledger, unsent = self._ledger, self.unsent
+        changed = self._changed_since(self._serial if is_all else self._unfed_serial)
+        for sum_ in self._untold(changed if is_all else [*filter(ledger.unfed.__contains__, changed)]):
+            unsent.setdefault(sum_, False)
         self._serial, self._unfed_serial = ledger.serial if is_all else self._serial, ledger.serial
 
-    def offer_sums_of(self, origins: Container[int]) -> None:
+    def offer_sums_of(self, origins: Container[int | None]) -> None:
         """The neighbour has begun to follow these robots. Its last feeder may have been behind this one."""
         if origins:
-            versions, told = self._ledger.versions, self.told
-            for sum_, origin in self._ledger.origins.items():
-                if origin in origins and versions[sum_] > told.get(sum_, 0):
-                    self.unsent[sum_] = True
+            origin_of = self._ledger.origins.get
+            changed = (*self._changed_since(self._serial), *self.unsent)
+            self.unsent |= dict.fromkeys(self._untold([x for x in changed if origin_of(x) in origins]), True)
+
+    def _changed_since(self, serial: int) -> list[int]:
+        changed = self._ledger.changed
+        return [
+            *islice(reversed(changed), sum(takewhile(bool, map(serial.__lt__, reversed(changed.values())))))
+        ]
+
+    def _untold(self, sums: list[int]) -> list[int]:
+        held, told, theirs, moving = (
+            self._ledger.versions.get,
+            self.told.get,
+            self.theirs.get,
+            self._ledger.transfers,
+        )
+        return [x for x in sums if told(x, 0) < held(x, 0) > theirs(x, 0) or x in moving]
 
     def write(self, room_bytes: int, queued: Callable[[int], int]) -> tuple[bytes, list[int]]:
         """As many as fit, and their sums. A version that is `queued` to be sent needs no offer."""
-        ledger, names, told, offers = self._ledger, self.names, self.told, []
+        ledger, names, told, theirs, offers = self._ledger, self.names, self.told, self.theirs, []
         while self.unsent and room_bytes >= 4 * (_BYTES + _ID_BYTES):
             sum_, is_dry = self.unsent.popitem()
-            size = _BYTES if sum_ in names.known else _BYTES + _ID_BYTES
-            known = max(told.get(sum_, 0), self.theirs.get(sum_, 0))
-            if (version := ledger.sums.held(sum_)) > known and (is_dry or version > queued(sum_)):
+            size, version = _BYTES if sum_ in names.known else _BYTES + _ID_BYTES, ledger.sums.held(sum_)
+            if told.get(sum_, 0) < version > theirs.get(sum_, 0) and (is_dry or version > queued(sum_)):
                 told[sum_], room_bytes = version, room_bytes - size
                 kind = UNFED if is_dry or sum_ in ledger.unfed else FED
                 offers.append((names.number_of(sum_), kind, sum_, version))
             coming = ledger.coming(sum_) if sum_ in ledger.transfers else None
-            if coming and coming.stop > max(self._told_coming.get(sum_, 0), self.theirs.get(sum_, 0)):
+            if coming and coming.stop > max(self._told_coming.get(sum_, 0), theirs.get(sum_, 0)):
                 self._told_coming[sum_], room_bytes = coming.stop, room_bytes - size
                 offers.append((names.number_of(sum_), COMING, sum_, coming.stop))
         numbers: list[int] = []
-        before = 0
+        before, near, origin_of = 0, self._near(), ledger.origins.get
         for number, kind, sum_, version in sorted(offers):
-            is_near = self._is_near(ledger.origins.get(sum_, NO_ORIGIN))
-            code, before = 16 * (number - before) + _NEAR * is_near + kind, number
+            code, before = 16 * (number - before) + _NEAR * (origin_of(sum_) in near) + kind, number
             if sum_ in names.known:
                 numbers += code, version
             else:
