@@ -69,6 +69,9 @@ class NoSums:
     def bodies(self):
         return []
 
+    def has_passed(self, robot, landmarks):
+        return False
+
     def begin_boundaries(self, seqs):
         return seqs < 0
 

@@ -4,7 +4,8 @@ Two ends with no tag in common are a false closure, or a true one between robots
 other's tags. Each robot's belief has its own tags, however new, so neither waits for the other's evidence.
 """
 
-from math import ceil, hypot, log2
+from collections.abc import Iterable
+from math import ceil, dist, hypot, log2
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ from scipy.sparse.csgraph import connected_components
 
 from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.closures.tracks import Vicinity
 from driftmap.engines.clustered.contract import Tied
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates
@@ -117,6 +119,18 @@ class Atlas:
         radii = self._radii[at] + np.linalg.norm(offsets[is_known], axis=1) + _SIGMAS * sigma_m
         x, y = (round(metres / _CELL_M) % _CELLS for metres in self._places[at[radii.argmin()], :2].tolist())
         return Disc(x, y, min(ceil(_SIZES_AN_OCTAVE * log2(radii.min() / _CELL_M + 1)), _SIZES - 1))
+
+    def are_apart(self, some: Iterable[Vicinity], others: Iterable[Vicinity], sigma_m: float) -> bool:
+        """Whether the pose that is in all of the first is surely not the one that is in all of the others."""
+        ours, theirs = (min(filter(None, map(self._ball, x)), default=None) for x in (some, others))
+        return bool(ours and theirs and dist(ours[1], theirs[1]) > ours[0] + theirs[0] + _SIGMAS * sigma_m)
+
+    def _ball(self, vicinity: Vicinity) -> tuple[float, list[float]] | None:
+        """A radius and a centre. It goes round several tags, since one may have been moved."""
+        if len(at := self._ids.searchsorted(vicinity.tags[np.isin(vicinity.tags, self._ids)])) < 2:
+            return None
+        spans = np.linalg.norm(self._places[at] - self._places[at[0]], axis=1) + self._radii[at]
+        return float(spans.max()) + vicinity.radius_m, self._places[at[0]].tolist()
 
     def ties(self, bodies: list[Ints], some: Ints, others: Ints, dim: int) -> bool:
         """Whether a chain of those rigid bodies joins some landmarks to the others, in the mine's frame."""

@@ -53,6 +53,9 @@ class Sums(Surroundings, Protocol):
     def bodies(self) -> list[Ints]:
         """Each set of landmarks that one sum holds rigidly."""
 
+    def has_passed(self, robot: int, landmarks: Ints) -> bool:
+        """Whether a sum has any of them, and any of that robot's measurements."""
+
     def begin_boundaries(self, seqs: Ints) -> Bools:
         """Which of the holder's own seqs are the first of a range in the boundaries, as a joint there is."""
 
