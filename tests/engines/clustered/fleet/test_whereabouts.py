@@ -13,7 +13,6 @@ from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.queries import examine_queries
 from driftmap.audit.observed import Query
 from driftmap.engines.clustered.answers.peers import Heard
-from driftmap.engines.clustered.issuing import reporting
 from driftmap.engines.clustered.wire.states import State
 from driftmap.engines.clustered.wire.whereabouts import UP, Whereabouts
 from driftmap.formats import open_source
@@ -80,11 +79,9 @@ def test_a_dead_robots_last_pose_follows_the_map_into_the_mine_and_grows_old(dim
 
 
 @pytest.mark.parametrize("dim", [2, 3])
-@pytest.mark.parametrize("when", ["on the way", "on the way in a large fleet", "at a stop"])
+@pytest.mark.parametrize("when", ["on the way", "at a stop"])
 def test_a_report_is_at_the_batch_for_a_holder_of_later_path_that_has_heard_no_other(monkeypatch, dim, when):
-    is_stop, is_large = when == "at a stop", "large" in when
-    if is_large:
-        monkeypatch.setattr(reporting, "FEW_ROBOTS", 0)
+    is_stop = when == "at a stop"
     log = drive(dim, 560, seed=4, step_m=0.1, scale=2, reach_m=7 * dim - 4)
     log = [replace(m, t=m.t + 10.0 * (is_stop and m.t > 17.0)) for m in renumbered([prior_at(0, dim), *log])]
     add, heard = Heard._add, []
@@ -102,7 +99,7 @@ def test_a_report_is_at_the_batch_for_a_holder_of_later_path_that_has_heard_no_o
     gap = GROUPS[dim].difference(np.array(own["mean"]), np.array(given["mean"]))
     assert 150 < given["id"] <= 340 and np.abs(gap[:dim]).max() < 0.004 and np.abs(gap[dim:]).max() < 5e-4
     assert eigvalsh(given["covariance"], own["covariance"]).min() >= 0.9
-    assert bool(State.from_bytes(heard[0], with_where=True).where.steady) != is_large
+    assert State.from_bytes(heard[0], with_where=True).where.steady
 
 
 def test_one_that_overtakes_a_short_last_piece_is_no_tighter_than_the_path_before_that():

@@ -1,17 +1,20 @@
-"""Passes on where an absent robot last was, if its newest report can't be placed.
+"""Passes on where an absent robot last was, if its newest report can't be placed, or was never flooded.
 
 A report may get here without the tags or the pin that it hangs from, and it replaces the one before in every
 archive. Whoever has placed an earlier one goes on using that. One of them floods it, so that a newcomer lists
 the robot too. A holder has at most one such record for each robot, and withdraws it once the newest report
 can be placed, or another holder's record is as good.
+
+In a large fleet only its neighbours may have a robot's newest report. They pass that on in the same way if
+the robot leaves or starts again, until it has flooded one that is as new.
 """
 
 from collections import defaultdict
-from math import inf
+from math import inf, log2
 
 from driftmap.engines.clustered.answers.peers import Heard, Word, pin_of
 from driftmap.engines.clustered.contract import Draft, Subject
-from driftmap.engines.clustered.evidence.relics import wait_for_turn_s
+from driftmap.engines.clustered.evidence.relics import TURN_S, wait_for_turn_s
 from driftmap.engines.clustered.evidence.shared import Shared
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.wire.hearsay import PassedOn
@@ -48,13 +51,17 @@ class Hearsay:
             return []
         changed, drafts = self._heard.changed, []
         due = {robot for robot, due_s in self._due_s.items() if now_s >= due_s}
-        for robot in sorted(changed.difference(company.hops) | (changed & self._own) | due):
+        confided = self._heard.confided
+        restarted = {x for x, word in confided.items() if company.lives.get(x, word.life) != word.life}
+        for robot in sorted(changed.difference(company.hops) | (changed & (self._own | restarted)) | due):
             is_absent, own = robot not in company.hops, self._flooded[robot].get(self._robot)
-            placed = self._heard.placed(robot) if is_absent else None
-            if placed and self._is_wanted(placed, shared) and not (own and own.said.pose >= placed.said.pose):
+            word = confided.get(robot) if is_absent or robot in restarted else None
+            word = word or (self._heard.placed(robot) if is_absent else None)
+            if word and self._is_wanted(word, shared) and not (own and own.said.pose >= word.said.pose):
                 changed.discard(robot)
-                if now_s >= self._due_s.setdefault(robot, now_s + wait_for_turn_s(company)):
-                    body = PassedOn(placed.life, placed.body).to_bytes()
+                wait_s = _neighbours_turn_s(company) if robot in confided else wait_for_turn_s(company)
+                if now_s >= self._due_s.setdefault(robot, now_s + wait_s):
+                    body = PassedOn(word.life, word.body).to_bytes()
                     drafts.append(Draft(Subject.HEARSAY, robot, robot, body))
                     del self._due_s[robot]
                 continue
@@ -67,7 +74,9 @@ class Hearsay:
 
     def _is_wanted(self, word: Word, shared: Shared, is_flooded: bool = False) -> bool:
         """Of two records with one pose, that of the lower id stays."""
-        if name_of(word.robot, word.life) in shared.outcasts or not self._is_stranded(word, shared):
+        if name_of(word.robot, word.life) in shared.outcasts:
+            return False
+        if not (self._heard.is_unflooded(word) or self._is_stranded(word, shared)):
             return False
         rank = word.said.pose, -self._robot if is_flooded else -inf
         return not any(
@@ -88,3 +97,8 @@ class Hearsay:
             return False
         pin, tags = pin_of(newest.said), newest.said.tags[: len(newest.said.seen)]
         return self._heard.is_refused(newest) or not shared.has_variables(word.robot, pin, tags)
+
+
+def _neighbours_turn_s(company: Company) -> float:
+    """Only a few robots hold such a report, and those are near."""
+    return TURN_S * log2(1 + sum(x < company.own[0] and hops == 1 for x, hops in company.hops.items()))

@@ -24,6 +24,6 @@ class Presence:
     def hear(self, change: Change) -> None:
         self._has_new_path |= any(x.body and x.topic in _PIECE_TOPICS for x in change.added)
 
-    def must_speak(self, now_s: float) -> bool:
+    def must_speak(self, now_s: float, usual_gap_s: float) -> bool:
         has_new_path, self._has_new_path = self._has_new_path, False
-        return has_new_path and now_s >= self.spoke_s + ROUND_S
+        return has_new_path and now_s >= self.spoke_s + max(ROUND_S, usual_gap_s)

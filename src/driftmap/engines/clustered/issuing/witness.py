@@ -13,7 +13,7 @@ from struct import Struct
 from driftmap.engines.clustered.wire.lineage import CHAPTERS, MILESTONE, Chapter, Testimony
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, life_of
 from driftmap.engines.clustered.wire.topics import LINEAGE_TOPIC, STATE_TOPIC
-from driftmap.model.messages import Change, Letter
+from driftmap.model.messages import Change
 from driftmap.system.history import HISTORY, Appender, History
 
 NOTE = HISTORY + b"marks/"
@@ -31,8 +31,8 @@ class Witness:
         self._marks = Appender(history)
         self._returns: list[tuple[int, Chapter]] = []
 
-    def read(self, letter: Letter) -> None:
-        said = Testimony.from_bytes(letter.body)
+    def read(self, said: Testimony) -> None:
+        """From a letter."""
         if said.trail:
             last = said.trail.first + said.trail.size - 1
             key = TRAIL_NOTE + _LIFE.pack(said.robot, said.life) + last.to_bytes(8)

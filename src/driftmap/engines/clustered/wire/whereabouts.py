@@ -5,7 +5,7 @@ tags span. It may follow the places of some tags in that frame, by gains. A turn
 makes at `LEVER_M`, since a milliradian is promised where a centimetre is.
 
 Later path moves the last poses of a path, and may reach a holder without the next word. So a word of the
-last pose has a *steady* one too, which is too far back for that. A large fleet on the way sends only that.
+last pose has a *steady* one too, which is too far back for that.
 """
 
 from collections.abc import Iterable
