@@ -8,6 +8,8 @@ from driftmap.formats import open_source
 from driftmap.formats.bags.settings import number_of
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Survey
+from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
+from driftmap.robot.admission import check_values
 from tests.formats.bag_writer import Drive, built, in_order, nanoseconds, store_of, write_bag
 from tests.formats.test_bag_forms import read
 
@@ -119,7 +121,8 @@ def test_surveys_read_the_same_however_they_were_saved(tmp_path, plain, text):
 def test_a_survey_may_lack_its_height_and_its_sigma_and_have_a_name(tmp_path, plain):
     [flat], [tall] = (surveys(tmp_path, plain, "id,x,y\ndock,1,2", dimension=each) for each in (2, 3))
     assert (flat.landmark, flat.value, flat.sigma) == (number_of("dock"), [1.0, 2.0], [0.01, 0.01])
-    assert np.diag(tall.information) == pytest.approx([1e4, 1e4, 0])
+    assert tall.sigma[:2] == [0.01, 0.01] and tall.sigma[2] > UNKNOWN_SIGMA
+    check_values(tall)
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 import csv
 import math
 import re
+import unicodedata
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,7 +22,7 @@ _TITLES = {
 }
 _UNIT = re.compile(r"(.*?)(?:\s*[(\[](.*)[)\]]|[_ ](m|mm|cm|ft))?")
 _METRES = {"m": 1.0, "metres": 1.0, "meters": 1.0, "cm": 0.01, "mm": 0.001}
-_LARGEST_M = 1e9
+_LARGEST_M, _UNMEASURED_M = 1e9, 1e6
 
 
 class Surveyed(NamedTuple):
@@ -34,11 +35,8 @@ class Surveyed(NamedTuple):
     def measurement(self, seq: int, t: float, dimension: int) -> Survey:
         """In 3D, one with no height says nothing of it."""
         value = [self.x, self.y, self.z or 0.0][:dimension]
-        if dimension == 2 or self.z is not None:
-            return Survey(seq=seq, t=t, landmark=self.tag, value=value, sigma=[self.sigma_m] * dimension)
-        weight = self.sigma_m**-2
-        information = [[weight, 0.0, 0.0], [0.0, weight, 0.0], [0.0, 0.0, 0.0]]
-        return Survey(seq=seq, t=t, landmark=self.tag, value=value, information=information)
+        sigma = [self.sigma_m, self.sigma_m, _UNMEASURED_M if self.z is None else self.sigma_m][:dimension]
+        return Survey(seq=seq, t=t, landmark=self.tag, value=value, sigma=sigma)
 
 
 def surveys_of(settings: Settings, note: Note) -> list[Surveyed]:
@@ -135,6 +133,7 @@ def _decimal_mark(path: Path, numbers: list[str], delimiter: str) -> str:
 
 def _number(text: str, mark: str) -> float:
     """Thousands may be set apart by spaces, apostrophes or the other mark."""
+    text = unicodedata.normalize("NFKC", text).replace("−", "-")
     apart = f"[{'.' if mark == ',' else ','}'\\s]"
     is_grouped = re.fullmatch(rf"[+-]?\d{{1,3}}({apart}\d{{3}})+([{mark}]\d*)?", text)
     try:
@@ -153,5 +152,5 @@ def _tag(text: str, settings: Settings, note: Note) -> int:
     if number_of(name) >= 2**63 or re.fullmatch(r"-\d+|-?\d*[.,]\d+([eE].*)?", name):
         raise ValueError(f"{text} is no tag's id, which is a whole number from 0 or a name")
     if not name.isdecimal():
-        note("a survey whose id is no tag's number or frame is taken to be of a tag with that name")
+        note(f"{name} is no tag's number or frame, so it is taken for the name of a tag")
     return number_of(name)
