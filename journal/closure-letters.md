@@ -67,6 +67,6 @@ A fleet of two kinds that can't see each other's tags would lose true closures b
   shift from 1.42 mrad to 0.37. Naming every tag that matters left 1.5 mrad, and consulting every sum 1.4.
   A closure beside a promoted one also misses that one's force: 0.8 mrad after two hours, on the bench.
 - **1,000 closures on 100 m over 10 kbps** need a second round, and don't settle in 30 s.
-- **A false closure to a far robot** still crosses the mine twice. The sums list seqs, and a closure names a pose, so they can't rule it out.
+- **A false closure to a far robot** crossed the mine twice, since the sums list seqs, and a closure names a pose. [Its reports](distant-false-closures.md) now rule most out.
 - **Lost notes, and a peer that never returns.** Nothing else holds that force, and the term can't be taken back. The pose is off by
   an estimated 0.7 mm and 0.15 mrad for each such closure.

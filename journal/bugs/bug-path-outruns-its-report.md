@@ -44,8 +44,8 @@ gave the pose 0.86 of the batch's sigma. Giving an earlier word there would make
 **Schedule 6379** showed what the steady pose alone loses. A robot is wiped as it drives, so its last report is of the steady pose 801, while its peers hold its path up to 871. It is fed again,
 and 0.45 s later a settled peer, which has yet to hear of that, is asked for the newest pose. The wrong guess was that a report on the way is always followed by another.
 
-**What is left.** With more than 32 robots in reach that still happens: a robot that dies or is wiped on the way is listed at its steady pose until it reports again. That pose is right, with its own id and time,
-but on average 2.4 s (2D) to 4.8 s (3D) older than the end of its shared path. Closing that needs a second pose that is far cheaper, or holders that work it out from the path.
+**Large fleets** kept that fault for a while, since they reported only the steady pose. Now every report has both, and a fleet of over 100 [floods fewer of them](../fewer-states.md).
+Its neighbours get the rest, and one of them floods the last if the robot is lost. That takes up to 10 s, and until then distant robots give an earlier pose, which is right, with its own id and time.
 
 A report by release 0.6 or earlier has no steady pose, and is given as it is until its robot reports again.
 

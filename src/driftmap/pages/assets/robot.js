@@ -3,7 +3,8 @@
 const POLL_MS = 1000;
 const BUSY_SHARE = 0.2; // An answer may cost a solve, so the robot is left alone for the rest of the time.
 const LONGEST_REST_MS = 15000;
-const STALE_S = 30; // A vehicle in reach sends word about every 15 s.
+// A vehicle in reach sends word about every 15 s. Among very many, a distant one does so every 45 s.
+const staleAfter = (peers) => (peers < 100 ? 30 : 75);
 const CHI_SQUARE_95 = { 2: 5.991465, 3: 7.814728 };
 const UPPER = [
   [0, 0],
@@ -125,7 +126,8 @@ class Room {
             ? "in reach"
             : "out of reach";
       const alone = radio === "out of reach";
-      return { ...vehicle, age_s, radio, alone, state: alone || age_s > STALE_S ? "behind" : "settled" };
+      const isStale = age_s > staleAfter(peers.size);
+      return { ...vehicle, age_s, radio, alone, state: alone || isStale ? "behind" : "settled" };
     });
     const away = vehicles.filter(({ alone }) => alone).length;
     byId("summary").textContent = [
