@@ -26,7 +26,7 @@ def lookalikes(selection: Selection) -> list[tuple[int, int]]:
     holds = selection.solution.inside[problem.end_claim] & ~problem.borrowed
     holds &= np.isin(problem.end_node, pairs)
     ends = np.flatnonzero(holds & problem.of_kind(Kind.SUM)[problem.end_claim])
-    summed = np.bincount(problem.end_node[ends], Ends(problem).own_information(ends), len(frames))
+    summed = np.bincount(problem.end_node[ends], Ends.of(problem).own_information(ends), len(frames))
     holds[ends], pairs = False, np.vstack([pairs, pairs[:, ::-1]])
     is_faint = (summed[pairs[:, 0]] < FAINT * summed[pairs[:, 1]]) & ~np.isin(
         pairs[:, 0], problem.end_node[holds]

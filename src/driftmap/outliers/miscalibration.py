@@ -521,9 +521,10 @@ def _joined(first: _Unknowns, offsets: Floats, kinds: Ints, sets: Ints, of_mount
 
 def _unmeasured(problem: Problem, owned: Admitted) -> Ints:
     """The robots whose path is all raw, and has too few tags for their own fits to say much."""
-    fitted = {x.name[0] for x in problem.claims if x.kind is Kind.CONDITIONAL or isinstance(x, MountClaim)}
-    eras = ((robot, own) for robot, own in owned.eras.items() if robot not in fitted)
-    return ints(robot % 2**63 for robot, own in eras if min(x.yaw_sigma for x in own) >= _MEASURED)
+    vague = [robot for robot, own in owned.eras.items() if min(x.yaw_sigma for x in own) >= _MEASURED]
+    claims = problem.claims if vague else ()
+    fitted = {x.name[0] for x in claims if x.kind is Kind.CONDITIONAL or isinstance(x, MountClaim)}
+    return ints(robot % 2**63 for robot in vague if robot not in fitted)
 
 
 def _unfitted(problem: Problem, owned: Admitted) -> Ints:
@@ -625,7 +626,7 @@ def _stated(problem: Problem, d: Floats, owned: Admitted) -> _Stated:
     group, dim, starts = problem.group, problem.group.dim, problem.numbers.coordinate_start
     likely, claim_of = likely_errors(group), owners(starts)
     robot = ints(robot % 2**63 for robot, _ in problem.keys.poses)[problem.anchor[claim_of]]
-    is_step = problem.of_kind(Kind.PIECE) | np.array([claim.odometry for claim in problem.claims], dtype=bool)
+    is_step = problem.of_kind(Kind.PIECE) | problem.is_odometry
     stretch, offsets = np.zeros(len(robot)), np.zeros((len(robot), len(likely)))
 
     ends = problem.pose_ends[

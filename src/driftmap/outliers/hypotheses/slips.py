@@ -56,11 +56,10 @@ def kindred_steps(solution: Solution, frames: Ints) -> Strained:
     Odometry from a keyframe states the same way again in each step, so one slip spoils all that follow it.
     """
     problem, dof = solution.problem, solution.problem.group.dof
-    is_odometry = np.array([claim.odometry for claim in problem.claims], dtype=bool)
     steps, lasts = problem.end_claim[problem.pose_ends], problem.end_node[problem.pose_ends]
-    is_step = (is_odometry | problem.of_kind(Kind.PIECE)) & (problem.claim_rows == dof)
+    is_step = (problem.is_odometry | problem.of_kind(Kind.PIECE)) & (problem.claim_rows == dof)
     steps = steps[is_step[steps] & (frames[problem.anchor[steps]] == frames[lasts])]
-    out, kept = steps[~solution.inside[steps] & is_odometry[steps]], steps[solution.inside[steps]]
+    out, kept = steps[~solution.inside[steps] & problem.is_odometry[steps]], steps[solution.inside[steps]]
     if not len(kept := kept[np.isin(problem.anchor[kept], problem.anchor[out])]):
         return Strained(kept, np.empty((0, dof)))
     errors = regular.solve(roots_of(solution, out), solution.whitened(out)[1].reshape(-1, dof, 1))[..., 0]

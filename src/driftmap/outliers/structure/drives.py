@@ -22,5 +22,5 @@ def drives_of(problem: Problem) -> Ints:
 
 def step_ends(problem: Problem) -> Ints:
     """The pose's end of each piece of path, and of each step in doubt."""
-    is_step = problem.of_kind(Kind.PIECE) | np.array([claim.odometry for claim in problem.claims], dtype=bool)
+    is_step = problem.of_kind(Kind.PIECE) | problem.is_odometry
     return problem.pose_ends[is_step[problem.end_claim[problem.pose_ends]]]

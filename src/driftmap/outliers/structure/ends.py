@@ -1,6 +1,7 @@
 """What each claim says about its variables by itself: where they are from its anchor, and how surely."""
 
 from operator import ne
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -58,6 +59,11 @@ class Ends:
         self.lengths = lengths[~problem.borrowed[problem.tables.ends[lengths, 1]]]
         self.edges = problem.tables.ends.take(self.lengths, 0)[:, :2].copy()
         self.information = self._information()  # The trace of a point's, roughly. It adds up over claims.
+
+    @staticmethod
+    def of(problem: Problem) -> "Ends":
+        """The same object for as long as anything holds it."""
+        return _HELD.get(problem) or _HELD.setdefault(problem, Ends(problem))
 
     def _take_poses(self, ends: Ints, shift: Floats, variance: Floats) -> None:
         group, moved = self.problem.group, shift.any(axis=1)
@@ -131,6 +137,9 @@ class Ends:
         rotation, anchor = group.rotation(values[: self.problem.pose_count]), self.anchor[ends]
         turned = np.einsum("nij,nj->ni", rotation.take(anchor, 0), self.value.take(ends, 0)[:, : group.dim])
         return turned + values.take(anchor, 0)[:, : group.dim]
+
+
+_HELD = WeakValueDictionary[Problem, Ends]()
 
 
 def _against_a_move(table: Table, body: Body, landmark: int) -> float:

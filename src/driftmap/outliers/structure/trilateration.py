@@ -116,7 +116,7 @@ def rough_ends(solution: Solution) -> dict[int, Ints]:
     is_polar, is_held = problem.polar[problem.end_claim], np.zeros(problem.node_count, dtype=bool)
     is_held[problem.end_node[holds & ~is_polar]] = True
     if len(ends := np.flatnonzero(holds & ~is_held[problem.end_node])):
-        is_held[problem.end_node[ends[~is_rough(Ends(problem), ends)]]] = True
+        is_held[problem.end_node[ends[~is_rough(Ends.of(problem), ends)]]] = True
     nodes = problem.end_node[ends := ends[~is_held[problem.end_node[ends]]]]
     return {int(nodes[alike[0]]): ends[alike] for alike in batches(nodes)}
 
