@@ -4,13 +4,14 @@ import gc
 import re
 import sys
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cache
 from io import BytesIO
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import NamedTuple
 
 import numpy as np
+from numba.core.runtime.nrt import MemInfo
 
 from driftmap.engines.clustered.belief.standby import Standby
 from driftmap.engines.clustered.sums.held import SIDES, HeldSum
@@ -100,7 +101,7 @@ def in_memory(robot: InlineRobot) -> Counter[tuple[str, str]]:
                 part = "standby" if is_standby else is_part[1] or is_part[2] or "engine"
             elif isinstance(thing, Account) and not is_standby:
                 part = "accounts"
-            sizes[part, holder] += sys.getsizeof(thing)
+            sizes[part, holder] += _bytes_of(thing)
             for name, held in _held_by(thing):
                 if id(held) not in seen and not isinstance(held, _NOT_MEMORY):
                     seen.add(id(held))
@@ -110,6 +111,22 @@ def in_memory(robot: InlineRobot) -> Counter[tuple[str, str]]:
     walk(deque([(robot, "robot", "")]), is_standby=False)
     walk(deque((standby, "standby", "") for standby in standbys), is_standby=True)
     return sizes
+
+
+def garbage_of(work: Callable[[], object]) -> int:
+    """How many objects it leaves in cycles. A robot keeps those until a full collection, which is rare."""
+    gc.collect()
+    gc.disable()
+    try:
+        work()
+        return gc.collect()
+    finally:
+        gc.enable()
+
+
+def _bytes_of(thing: object) -> int:
+    """An array that a kernel has made keeps its numbers in a `MemInfo`, whose own size leaves them out."""
+    return sys.getsizeof(thing) + (memoryview(thing).nbytes if isinstance(thing, MemInfo) else 0)
 
 
 def _held_by(thing: object) -> Iterator[tuple[str, object]]:

@@ -18,7 +18,7 @@ from typing import Any
 from unittest.mock import patch
 
 import driftmap
-from benchmarks.budget.census import Count, in_memory, kind_of_record, on_disk
+from benchmarks.budget.census import Count, garbage_of, in_memory, kind_of_record, on_disk
 from driftmap.engines.base import Outbox
 from driftmap.engines.clustered.belief import reviews
 from driftmap.engines.clustered.engine import ClusteredEngine
@@ -139,7 +139,8 @@ class LongShift:
         for robot in (up := fleet.up):
             for count, amount in on_disk(fleet.hosts[robot].disk).items():
                 this.counts[count] += amount * weight / len(up)
-        self._calls["solve"].of(fleet.engine(self._chance.choice(WATCHED)).landmarks)
+        solve = partial(self._calls["solve"].of, fleet.engine(self._chance.choice(WATCHED)).landmarks)
+        this.counts[Count("memory", "garbage", "items")] += garbage_of(solve) * weight
         for robot in WATCHED:
             for (part, holder), size in in_memory(fleet.robot(robot)).items():
                 this.counts[Count("memory", part, "bytes")] += size * weight / len(WATCHED)
