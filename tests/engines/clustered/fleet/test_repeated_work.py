@@ -1,0 +1,45 @@
+"""What a settling robot has worked out once, it doesn't work out again."""
+
+from driftmap.engines.clustered.belief.believing import Believer
+from driftmap.engines.clustered.evidence import evidence
+from driftmap.model.messages import Reach
+from driftmap.outliers.miscalibration import Miscalibration
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_whereabouts import prior_at
+
+
+def calls_of(monkeypatch, owner, name):
+    calls, inner = [], getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *given: calls.append(given) or inner(*given))
+    return calls
+
+
+def settled(shift_m=0.0):
+    logs = {n: renumbered([prior_at(0, 2, n * shift_m), *drive(2, 100, n, reach_m=20)]) for n in range(2)}
+    return Table(logs).rest()
+
+
+def test_a_quiet_step_at_rest_leaves_the_answers_standing(monkeypatch):
+    table = settled()
+    table.snapshot(0)
+    outlooks = calls_of(monkeypatch, Believer, "outlook")
+    table.engine(0).step(table.now_s, Reach({0: 0, 1: 1}, in_sync=True))
+    table.snapshot(0)
+    assert not outlooks
+
+
+def test_a_solve_takes_the_choice_that_its_step_has_made(monkeypatch):
+    solving = settled().engine(0)._mapper.solving
+    solving.coverage()
+    choices = calls_of(monkeypatch, evidence, "fullest")
+    solving.expire()
+    solving.outlook()
+    assert not choices
+
+
+def test_a_conflict_does_not_have_one_solutions_calibration_estimated_twice(monkeypatch):
+    made = calls_of(monkeypatch, Miscalibration, "__init__")
+    assert settled(shift_m=3.0).status(0).conflicts
+    solutions = [solution for _, solution, *_ in made]
+    assert len(solutions) == len(set(solutions)) > 0
