@@ -9,7 +9,7 @@ from driftmap.engines.base import Engine
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates, Provenance, UnanswerableError
 
-_NEAR_TAGS = 32
+_NEAR_TAGS, _NEAR_M = 32, 200.0
 
 
 class Place(NamedTuple):
@@ -29,6 +29,7 @@ class Fix(NamedTuple):
     mapped: frozenset[int]  # Every tag of the map.
     near: dict[int, Place]  # The nearest tags that are in the pose's frame, and in one place only.
     rejected: frozenset[int]  # The seqs of the robot's own rejected measurements.
+    is_torn: bool  # Whether the other side of a conflict would move the pose, or those tags.
 
 
 def fix_of(engine: Engine, robot: int, pose: int | None, seq: int, handover: int) -> Fix:
@@ -37,13 +38,16 @@ def fix_of(engine: Engine, robot: int, pose: int | None, seq: int, handover: int
     in_one_place = tags.where(~np.isin(tags.ids, np.append(tags.disputed, evidence.anonymous[:, 3])))
     near = _near(engine, estimate, in_one_place) if len(estimate.ids) and len(in_one_place.ids) else {}
     rejected = frozenset(evidence.rejected[evidence.rejected[:, 0] == robot, 1].tolist())
-    return Fix(seq, handover, estimate, engine.provenance(), frozenset(tags.ids.tolist()), near, rejected)
+    provenance, feels = engine.provenance(), getattr(engine, "feels_conflicts", None)
+    is_torn = bool(provenance.conflicts) and (not feels or pose is None or feels(pose, [*near]))
+    return Fix(seq, handover, estimate, provenance, frozenset(tags.ids.tolist()), near, rejected, is_torn)
 
 
 def _near(engine: Engine, pose: Estimates, tags: Estimates) -> dict[int, Place]:
     dim, tags = tags.means.shape[1], tags.where(np.array(tags.frames) == pose.frames[0])
     distances_m = np.linalg.norm(tags.means - pose.means[0, :dim], axis=1)
-    if ids := tags.ids[np.argsort(distances_m)[:_NEAR_TAGS]].tolist():
+    nearest = np.argsort(distances_m)[:_NEAR_TAGS]
+    if ids := tags.ids[nearest[distances_m[nearest] < _NEAR_M]].tolist():
         with suppress(UnanswerableError):  # An engine need not keep correlations.
             joint = engine.joint(ids, [], int(pose.ids[0]))
             blocks = np.einsum("iaib->iab", joint.covariance.reshape(len(ids), dim, len(ids), dim))

@@ -109,13 +109,15 @@ class Reckoner:
                 raise NeedsSolve("no pose to go on from")
             if fix.estimate.means.shape[1] != GROUPS[dim].size:
                 raise NeedsSolve("a start that was placed in the peers' dimension")
-            if fix.provenance.conflicts:
-                raise NeedsSolve("a tie, which any measurement may tip")
-            earlier = self._measurements(max(fix.seq + 1 - _EARLIER, 0), fix.seq)
+            first, robot = max(fix.seq + 1 - _EARLIER, 0), self._admitted.robot
+            tied = (pair for each in fix.provenance.conflicts for side in each.values() for pair in side)
+            if fix.is_torn or any(owner == robot and seq >= first for owner, seq in tied):
+                raise NeedsSolve("a tie around here, which any measurement may tip")
+            earlier = self._measurements(first, fix.seq)
             steps, seen = ([m.seq for m in earlier if isinstance(m, kind)] for kind in (Odometry, Sighting))
             if not fix.rejected.isdisjoint(steps + seen[-1:]):
                 raise NeedsSolve("the wheels may be spinning")
-            self._track = Track(GROUPS[dim], self._admitted.robot, fix, earlier)
+            self._track = Track(GROUPS[dim], robot, fix, earlier)
         unread = self._measurements(self._followed + 1, seq)
         if sum(isinstance(m, Sighting) and m.seq > self._asked for m in unread) > _MOST_UNASKED:
             raise NeedsSolve("many sightings at once")
