@@ -7,11 +7,11 @@
     python -m benchmarks.full_size timeline runs/halves  # If it was run with --timeline.
     python -m benchmarks.full_size growth runs/8-hours
     python -m benchmarks.full_size run by-the-hour --seed 1 --out runs/hours  # It ends as the next does.
-    python -m benchmarks.full_size hours runs/hours
+    python -m benchmarks.full_size hours runs/hours  # Of any run, also one that is under way.
 
-`run` passes options that it doesn't know, such as --hosts and --speed, on to `driftmap run`. On many
-machines, give each the same command; then put their report.json, onlooker.json and about.json under one
-folder, at any depth.
+`run` passes options that it doesn't know, such as --hosts and --speed, on to `driftmap run`. The same command
+resumes a shift that was stopped, and `driftmap finish` ends one. On many machines, give each the same command
+and fleet key; then put their report.json, timeline.csv, onlooker.json and about.json under one folder.
 """
 
 import argparse
@@ -43,12 +43,16 @@ def run(options: argparse.Namespace, passed_on: list[str]) -> int:
     scenario, program = load_scenario(case.scenario, settings), ["driftmap"]
     About.of(["python", "-m", "benchmarks.full_size", *sys.argv[1:]]).save(options.out)
     with contextlib.ExitStack() as stack:
-        stack.enter_context(Onlooker(options.out, queries_per_s, scenario.rates.poses_per_s).watching())
+        stack.enter_context(
+            Onlooker(
+                options.out, queries_per_s, scenario.rates.poses_per_s, "--overwrite" not in passed_on
+            ).watching()
+        )
         if options.timeline:
             trace = stack.enter_context(sampling(options.out, scenario.duration_s, options.settle))
             program = ["benchmarks.timeline.tracing", str(trace)]
         code = subprocess.call([sys.executable, "-m", *program, *command])
-    if case.is_hourly:
+    if (case.is_hourly or case.compares_restarts) and (options.out / "report.json").exists():
         print_hours(options.out)
     return code
 

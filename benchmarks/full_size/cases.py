@@ -17,11 +17,11 @@ Settings = dict[str, str]
 CONNECTED = {"radio.range_m": "500", "radio.outages": "0"}
 RETURNING_ROBOT = 1
 RETURN_BEFORE_END_S = 120
-# A whole shift is compared between two spans at the same speed: around minute 15, and just before the end,
+# A whole shift is compared between two fast spans: around minute 15, and just before the end,
 # which is in real time. The same robots restart in each, since machines differ.
 REAL_TIME_S, SPAN_S, EARLY_S = 600, 600, 900
 LATE_S = -REAL_TIME_S - SPAN_S // 2
-WIPE_S = -1800  # Two real minutes before the part in real time.
+WIPE_S = -1800  # At ten times real speed, two minutes before the part in real time.
 _RESTARTED, _RESTART_GAP_S = 8, 30
 HOURS, _RESTARTED_HOURLY = 8, 4  # A shorter shift is told in eighths too.
 
@@ -109,11 +109,11 @@ CASES = {
         queries_per_s=2,
     ),
     "8-hours": Case(
-        "a whole shift, fast but for its last 10 minutes, which end as `halves` does",
+        "a whole shift, at full speed but for its last 10 minutes, which end as `halves` does",
         {"duration_s": "28800"} | _partition("fragments = 2"),
         queries_per_s=1,
         compares_restarts=True,
-        options=("--speed", "10", "--real-time", str(REAL_TIME_S)),
+        options=("--speed", "max", "--real-time", str(REAL_TIME_S)),
     ),
     "by-the-hour": Case(
         "40 robots for a whole shift, with misread tags, restarts, a death and a split at the end",
@@ -121,7 +121,7 @@ CASES = {
         | _partition("fragments = 2"),
         queries_per_s=1,
         is_hourly=True,
-        options=("--speed", "20", "--real-time", "30"),
+        options=("--speed", "max", "--real-time", "30"),
     ),
     "deep": Case("a real mine in 3D, with 100 vehicles at work and fixed radios", scenario="deep"),
     "2000": Case("2,000 robots in 300 km, for 10 minutes", {"robots": "2000", "duration_s": "600"}),

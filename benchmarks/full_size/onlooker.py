@@ -73,10 +73,14 @@ class Seen(msgspec.Struct):
 class Onlooker:
     """Watches while the fleet in `folder` is being fed. Restarts are timed after that too."""
 
-    def __init__(self, folder: Path, queries_per_s: float, poses_per_s: float) -> None:
+    def __init__(self, folder: Path, queries_per_s: float, poses_per_s: float, resumes: bool) -> None:
         self._folder, self._queries_per_s, self._poses_per_s = RunFolder(folder), queries_per_s, poses_per_s
         self._key = os.environ["DRIFTMAP_FLEET_KEY"]
         self._seen, self._done = Seen(), threading.Event()
+        with contextlib.suppress(OSError, msgspec.DecodeError):  # A run that resumes. Its CPU counts afresh.
+            if resumes:
+                earlier = msgspec.json.decode((folder / FILE_NAME).read_bytes(), type=Seen)
+                self._seen = msgspec.structs.replace(earlier, loads=[])
         self._fleet: FleetFile | None = None
         self._cpu_s: dict[int, float] = {}  # By pid, so that a killed robot's time stays in the total.
         self._robot_pids: set[int] = set()
@@ -121,7 +125,9 @@ class Onlooker:
         return RobotClient(robot.url, fleet_key=self._key, patience_s=0)
 
     def _follow_states(self) -> None:
-        self._fleet = fleet = self._folder.read_fleet()
+        if psutil.Process((fleet := self._folder.read_fleet()).pid).ppid() != os.getpid():
+            return  # An earlier start left it.
+        self._fleet = fleet
         self._seen.pace, has_started = fleet.pace, len(self._robot_pids) >= len(fleet.robots)
         for robot in (robot for robot in fleet.robots if robot.pid not in self._robot_pids):
             self._robot_pids.add(robot.pid)
@@ -136,7 +142,8 @@ class Onlooker:
             began_s = process.create_time() - psutil.boot_time() + booted_s
 
             def shift_s() -> float:
-                return fleet.pace.shift_t(time.time() - fleet.started_at)
+                newest = self._fleet or fleet  # Its pace may have changed.
+                return newest.pace.shift_t(time.time() - newest.started_at)
 
             def until(ask: Callable[[], object], gap_s: float) -> float:
                 while process.is_running():

@@ -1,5 +1,6 @@
 """One row of figures for each run, from its report and from what the onlookers saw."""
 
+import math
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -9,6 +10,7 @@ import numpy as np
 
 from benchmarks.full_size.cases import EARLY_S, HOURS, LATE_S, REAL_TIME_S, SPAN_S
 from benchmarks.full_size.onlooker import FILE_NAME, Load, Query, Restart, Seen
+from driftmap.fleet.timeline import PERCENTILES, columns_in
 from driftmap.world import load_scenario
 
 WINDOW_S = 60.0  # CPU and memory are those of the last minute of feeding, by the wall clock.
@@ -46,45 +48,51 @@ def print_growth(folder: Path) -> None:
         spans_s = (wiped.answered_s, wiped.replayed_s)
         print(
             f"\nWiped at {wiped.shift_s:.0f} s. Until its map, and until it had replayed its log:"
-            f" {_figures(spans_s, 1)} real seconds, or {_figures(spans_s, 0, pace.speed)} of the shift."
+            f" {_figures(spans_s, 1)} real seconds."
             f" It fetched {wiped.fetched_bytes / 1e3:.0f} kB, which take {floor_s:.0f} s over one link"
             f" and {floor_s / max(wiped.neighbours, 1):.0f} s over its {wiped.neighbours}."
         )
 
 
 def print_hours(folder: Path) -> None:
-    """Of the case `by-the-hour`, which may still be running. Its end in real time is left out."""
-    if not (seen := _seen(folder)):
+    """From the timeline that has most robots, which may still be growing. A short shift is told in eighths.
+
+    The minutes in real time are left out, since calls and staleness differ with the speed.
+    """
+    timelines = [columns for file in folder.rglob("timeline.csv") if (columns := columns_in(file))]
+    if not timelines:
         return
-    hour_s = seen[0].pace.slow_t / HOURS or max(load.shift_s for load in seen[0].loads) / HOURS
-    hours = [_hour(seen, hour * hour_s, (hour + 1) * hour_s) for hour in range(HOURS)]
+    minutes, seen = max(timelines, key=lambda columns: columns["robots"].sum()), _seen(folder)
+    is_fast = minutes["speed"] != 1.0
+    is_fast |= not is_fast.any()
+    hour_min = math.ceil(minutes["minute"].max() / HOURS)
+    hours = [_hour(minutes, is_fast, seen, hour * hour_min, (hour + 1) * hour_min) for hour in range(HOURS)]
+    hours = [hour for hour in hours if hour]
     first, last = hours[0], hours[-1]
     ratios = {name: last[name] / first[name] for name in last if first.get(name)}
     rows = [{"hour": str(n)} | {k: f"{v:.1f}" for k, v in hour.items()} for n, hour in enumerate(hours, 1)]
     print(markdown([*rows, {"hour": "last / first"} | {k: f"{v:.2f}" for k, v in ratios.items()}]))
-    print(f"\nAn hour is {hour_s:.0f} s of the shift, at {seen[0].pace.speed:g} times real speed.")
+    print(f"\nAn hour is {hour_min} minutes of the shift. A percentile is the median of its minutes'.")
     if reported := _reported(folder):
         print("\n" + markdown([{name: reported[name] for name in SETTLING_COLUMNS}]))
 
 
-def _hour(seen: list[Seen], from_s: float, to_s: float) -> dict[str, float]:
-    """Medians. A map in mid-shift always takes a solve. With a backlog the speed was too high to tell."""
-    machines = [[x for x in machine.loads if from_s <= x.shift_s <= to_s] for machine in seen]
-    loads = [load for some in machines for load in some]
-    spans = [(some[0], some[-1]) for some in machines if some and some[0].shift_s < some[-1].shift_s]
-    restarts = [x for machine in seen for x in machine.restarts if from_s < x.shift_s <= to_s]
-    samples: dict[str, Sequence[float]] = {
-        "raw records": [count for load in loads for count in load.raw_records],
-        "CPU, ms a robot-s": [
-            1e3 * (b.robots_cpu_s - a.robots_cpu_s) / a.robots / (b.shift_s - a.shift_s) for a, b in spans
-        ],
-        "memory, MB": [mb for load in loads for mb in load.private_mb],
-        "a solve, ms": [1e3 * x.took_s for each in seen for x in each.queries if from_s <= x.shift_s < to_s],
-        "a restart, ms": [1e3 * x.took_s for x in restarts],
-        "until its map, ms": [1e3 * x.answered_s for x in restarts if x.answered_s],
-        "backlog, s": [backlog_s for load in loads for backlog_s in load.backlogs_s],
+def _hour(
+    minutes: dict[str, np.ndarray], is_fast: np.ndarray, seen: list[Seen], after: int, last: int
+) -> dict[str, float]:
+    rows = is_fast & (minutes["minute"] > after) & (minutes["minute"] <= last)
+    restarts = [
+        x for each in seen for x in each.restarts if after < x.shift_s / 60 <= last and not x.is_wiped
+    ]
+    known = {name: values[rows & ~np.isnan(values)] for name, values in minutes.items() if name != "minute"}
+    figures = {
+        name: float(np.median(some) if name in PERCENTILES else some.mean())
+        for name, some in known.items()
+        if len(some)
     }
-    return {name: float(np.median(some)) for name, some in samples.items() if some}
+    if restarts and figures:
+        figures["restart_p50_ms"] = 1e3 * float(np.median([each.took_s for each in restarts]))
+    return figures
 
 
 def _between(seen: list[Seen], from_s: float, to_s: float) -> dict[str, str]:

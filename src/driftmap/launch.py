@@ -33,6 +33,7 @@ from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.machine import Assignment, Machine
 from driftmap.fleet.local.muster import Muster
 from driftmap.fleet.local.nursery import Nursery
+from driftmap.fleet.needs import forecast
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError
@@ -195,6 +196,8 @@ def _assembled(
         manifest = claim.commit()
         if claim.resumes:
             progress.say(f"resuming the fleet in {folder.path} from its robots' disks")
+        if plan.input is not None:
+            progress.say(forecast(job, claim.resumes))
         try:
             machine.ledger.open()
             page = functools.partial(serve_page, secret=bool(site.fleet_key))

@@ -25,7 +25,7 @@ def small_mine(disputed=(), **overrides):
 class MockFleet:
     """A scenario stopped at `shift_s`. Each robot believes the truth, to a few centimetres."""
 
-    quiet_for_s = report = None
+    quiet_for_s = report = timeline = None
     answered = False
 
     def __init__(self, source, shift_s, disputed=()):

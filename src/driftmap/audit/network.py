@@ -1,7 +1,7 @@
 """The radio graph: who is connected, over how many hops, and the least time that settling could take."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import combinations
+from itertools import chain, combinations
 
 import numpy as np
 from scipy import sparse
@@ -120,15 +120,20 @@ class History:
             self.labels: Ints = np.zeros((1, count), dtype=np.int64)
             return
         changes = changes or [(0.0, link) for link in links or ()]
-        up: set[tuple[int, ...]] = set()
-        labels, done = [], 0
-        for second in range(int(max((t for t, _ in changes), default=0.0) - self.start_s) + FLAP_S + 2):
-            while done < len(changes) and changes[done][0] <= self.start_s + second:
-                link, done = changes[done][1], done + 1
-                if {link.a, link.b} <= index.keys():
-                    (up.add if carries(link) else up.discard)(tuple(sorted((index[link.a], index[link.b]))))
-            labels.append(components(count, *np.array(list(up), dtype=np.int64).reshape(-1, 2).T))
-        self.labels = np.array(labels)
+        events = (link for _, link in changes)
+        rows = ((index.get(link.a, -1), index.get(link.b, -1), carries(link)) for link in events)
+        a, b, is_up = np.fromiter(chain.from_iterable(rows), np.int32, 3 * len(changes)).reshape(-1, 3).T
+        low, high = np.minimum(a, b).astype(np.int64), np.maximum(a, b)
+        pairs, which = np.unique(np.where(low < 0, 0, low * count + high), return_inverse=True)
+        times_s = np.maximum.accumulate(np.fromiter((t for t, _ in changes), float, len(changes)))
+        seconds = self.start_s + np.arange(int(times_s.max(initial=self.start_s) - self.start_s) + FLAP_S + 2)
+        up, done = np.zeros(len(pairs), dtype=bool), 0
+        self.labels = np.empty((len(seconds), count), dtype=np.int64)
+        for second, due in enumerate(np.searchsorted(times_s, seconds, side="right").tolist()):
+            if due > done or not second:
+                up[which[done:due]], done = is_up[done:due], due  # Of several, the last counts.
+                labels = components(count, *np.divmod(pairs[up], count))
+            self.labels[second] = labels
 
     def second_of(self, at_s: float) -> int:
         return min(max(int(at_s - self.start_s), 0), len(self.labels) - 1)

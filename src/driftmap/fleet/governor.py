@@ -23,4 +23,6 @@ class Governor:
         was = heard if self._level is None else self._level
         self._level = level = was + _SMOOTHING * (heard - was)
         change = -_LEVEL_GAIN * level - _TREND_GAIN * (level - was)
+        if level < was:  # The pile is shrinking already, and the robots' timers must not stand still.
+            change = max(change, 0.0)
         return min(max(speed * math.exp(change), LEAST_SPEED), MOST_SPEED)

@@ -25,6 +25,7 @@ def serve_page(
 class _MachineSubject:
     def __init__(self, machine: Machine) -> None:
         self._machine, self.source = machine, machine.job.source
+        self.timeline = machine.job.folder.timeline
 
     @property
     def now_s(self) -> float:

@@ -1,10 +1,12 @@
 """The fleet as a whole, for the live page: robots, links and groups, and the plots of the last minutes."""
 
 import asyncio
+import contextlib
 import itertools
 import time
 from collections import deque
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -22,6 +24,7 @@ from driftmap.view.paced import Paced
 from driftmap.view.plot import COLOURS, Axis, Curve, Plot, svg
 from driftmap.view.standing import Standing, standing_of
 from driftmap.view.subject import Subject
+from driftmap.view.timeline import timeline_plots
 from driftmap.world import Shift
 
 STATUS_CALLS_PER_S = 100
@@ -71,6 +74,7 @@ class Overview:
         self._counted_t = 0.0  # and on the fleet's clock.
         self._kbps: dict[tuple[int, int], float] = {}
         self._history: deque[_Moment] = deque(maxlen=HISTORY_S)
+        self._course: tuple[int, list[str]] = 0, []  # The plots of the timeline, and when it was written.
         self._polling: dict[int, asyncio.Task[None]] = {}
         self._sampling = Paced(self._sample, 0.95, longest_rest_s=_STALE_S / 5)
 
@@ -89,7 +93,7 @@ class Overview:
             median_lag_s=median_lag_s,
             positions=self._positions(shift_s),
             links=None if subject.links is None else loads,
-            plots=self._plots(),
+            plots=[*self._plots(), *self._course_plots()],
         )
 
     def _positions(self, shift_s: float) -> bytes | None:
@@ -198,6 +202,12 @@ class Overview:
         rates = list(self._kbps.values()) or [0.0]
         figures = now_s, *shares, np.median(lags_s), max(lags_s), np.mean(rates), max(rates)
         self._history.append(_Moment(*map(float, figures)))
+
+    def _course_plots(self) -> list[str]:
+        with contextlib.suppress(OSError):
+            if (path := self._subject.timeline) and (written := path.stat().st_mtime_ns) != self._course[0]:
+                self._course = written, [svg([replace(plot, height=140)]) for plot in timeline_plots(path)]
+        return self._course[1]
 
     def _plots(self) -> list[str]:
         past = dict(

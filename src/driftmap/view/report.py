@@ -15,6 +15,7 @@ from driftmap.model.source import Source
 from driftmap.pages.page import page
 from driftmap.view.plot import COLOURS, Axis, Curve, Plot, calibration_plot, svg
 from driftmap.view.report_map import map_section, robots_named
+from driftmap.view.timeline import timeline_plots
 
 _CLASSES = {True: "held", False: "broken", None: "unchecked"}
 _LEAST_MM = 1e-3  # Less than this is rounding, and would only stretch a logarithmic axis.
@@ -34,6 +35,7 @@ def write_report_page(folder: RunFolder, report: Report, source: Source) -> None
 <h2>Promises</h2>{_promises(report)}
 <h2>Map</h2>{section}
 <h2>Settling, error bars and traffic</h2><div class="plots">{"".join(_figures(report))}</div>
+{_course(folder)}
 <h2>Figures</h2><table>{"".join(_row(label, text) for label, text in figure_rows(report))}</table>
 {_repeat(folder)}
 </main>"""
@@ -87,8 +89,16 @@ def _repeat(folder: RunFolder) -> str:
 def _figures(report: Report) -> Iterator[str]:
     for plots in (_settling, _error_bars, _traffic):
         for plot, caption in plots(report):
-            drawn = svg([replace(plot, width=380, height=250)])
-            yield f"<figure>{drawn}<figcaption>{caption}</figcaption></figure>"
+            yield f"<figure>{_drawn(plot)}<figcaption>{caption}</figcaption></figure>"
+
+
+def _course(folder: RunFolder) -> str:
+    figures = "".join(f"<figure>{_drawn(plot)}</figure>" for plot in timeline_plots(folder.timeline))
+    return figures and f'<h2>The shift, minute by minute</h2><div class="plots">{figures}</div>'
+
+
+def _drawn(plot: Plot) -> str:
+    return svg([replace(plot, width=380, height=250)])
 
 
 def _settling(report: Report) -> Iterator[tuple[Plot, str]]:

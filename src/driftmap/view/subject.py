@@ -26,6 +26,9 @@ class Subject(Protocol):
         """Where `run` will leave its report."""
 
     @property
+    def timeline(self) -> Path | None: ...
+
+    @property
     def answered(self) -> bool:
         """Whether `run` has saved the final answers, so that the fleet is about to stop."""
 

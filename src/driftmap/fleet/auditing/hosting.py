@@ -16,12 +16,12 @@ from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import LocalDesks, Parcel
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.local.machine import Assignment
+from driftmap.fleet.needs import desk_count
 from driftmap.fleet.progress import Progress
 from driftmap.model.measurements import Measurement
 from driftmap.robot.api.guard import error_response, guard
 from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.sqlite_disk import read_log
-from driftmap.system.cores import core_count
 
 STILL_HERE = b"\0"  # Sent ahead of a slow reply, so that silence means a lost machine.
 _BEAT_S = 1.0
@@ -37,9 +37,9 @@ def local_desks(job: Assignment, leading: bool) -> LocalDesks:
         with contextlib.suppress(DamagedLogError):  # The rest then counts as lost.
             yield from read_log((job.folder.earlier_disk if job.folder.is_shelf else job.folder.disk)(robot))
 
-    # A machine that leads others needs half of its memory for that.
-    count = max(2, core_count() // 2) if leading and len(job.plan.hosts) > 1 else core_count()
-    return LocalDesks(Desk(job.source.measurements, job.source.truth, shelf, stored), count)
+    return LocalDesks(
+        Desk(job.source.measurements, job.source.truth, shelf, stored), desk_count(job, leading)
+    )
 
 
 class Host:

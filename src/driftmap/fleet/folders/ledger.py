@@ -112,11 +112,13 @@ class Ledger:
         self._folder.ledger.unlink(missing_ok=True)
         sync_path(self._folder.path)
 
-    @property
     def stored_s(self) -> float:
-        """When the newest measurement was stored, by its robot's time of day."""
-        tips = self._entries.tips
-        return max((tips[robot].stored_s for robot in self._robots if robot in tips), default=-math.inf)
+        """When the newest measurement was stored, by its robot's time of day. A log may pass its mark."""
+        times_s = [-math.inf]
+        for disk in map(self._folder.disk, self._robots):
+            with contextlib.suppress(InputError, OSError):
+                times_s += (stored_s for _, stored_s in read_batches(disk, max(marked_in(disk), 0)))
+        return max(times_s)
 
     def note(self, *robots: int) -> None:
         """Call it whenever one starts or ends, since its disk may be changed in between."""

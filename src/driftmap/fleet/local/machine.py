@@ -170,12 +170,13 @@ class Machine:
         if manifest.started_at is None:
             return
         last, epoch_s = self.logbook.last, manifest.started_at - pace.gain_s(0.0) + manifest.lead_s
-        self._stopped_s = t = max(last.at_s, min(self.ledger.stored_s - epoch_s, self.end_s), 0.0)
+        stored_s = self.ledger.stored_s() - epoch_s
+        self._stopped_s = t = max(last.at_s, min(stored_s, self.end_s), 0.0)
         self.end_s = min(self.end_s, math.inf if manifest.finish_s is None else manifest.finish_s)
         if t < self.end_s:
             self.clock.set(Setting(Pace(), t, epoch_s), -math.inf)
         else:
-            t = max(t, self.ledger.stored_s - epoch_s)
+            t = max(t, stored_s)
             since_s = time.time() - (last.noted_at or manifest.started_at)
             pace = Pace(pace.speed, min(pace.slow_t, self.end_s))
             self.clock.set(Setting(Pace(), t, epoch_s), pace.shift_t(pace.elapsed_s(last.at_s) + since_s))

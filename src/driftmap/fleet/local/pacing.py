@@ -1,8 +1,9 @@
 """`--speed max`: how hard the clock presses this machine.
 
-A robot's lag is how far its feed and its engine are behind the clock, in seconds of the shift. It counts from
-the least that it has been since the robot last started, so one that is catching up after a fault holds the
-clock back only if it loses ground. A strain of 1 is as much lag as is wanted. See journal/steered-clock.md.
+A robot's lag is how far its feed and its engine are behind the clock, in seconds of the shift. A strain of 1
+is as much lag as is wanted. A robot that catches up after a fault must not hold the fleet back, and may need
+the shift's time to pass, as when it fetches the map. So it counts only if it has long been losing ground.
+See journal/steered-clock.md.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import itertools
 import math
 import statistics
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from driftmap.fleet.auditing.watch import Asker
@@ -19,16 +21,24 @@ from driftmap.radio.relay import Relay
 
 LOOK_S = 0.5
 MOST_PULSES = 32  # At one look. A larger crew takes turns.
-MEAN_LAG_S, WORST_LAG_S, RELAY_LAG_S = 1.0, 20.0, 1.0
+MEAN_LAG_S, WORST_LAG_S, RELAY_LAG_S = 0.6, 30.0, 1.0
+CAUGHT_UP_S = 3.0
+GRACE_S, REAL_GRACE_S = 120.0, 30.0
+
+
+def typical_s(lags_s: Sequence[float]) -> float:
+    """A mean in which large lags count for less: one robot's long solve says little about its machine."""
+    return statistics.geometric_mean(1 + lag_s for lag_s in lags_s) - 1
 
 
 @dataclass
 class _Lag:
     life: tuple[float, int]  # When the robot last changed its state, and how often its feed has gone back.
-    least_s: float = math.inf
+    least_s: float = math.inf  # Since then,
+    least_at: tuple[float, float] = 0.0, 0.0  # and when that was, in the shift and in real time.
     last_s: float = math.inf
-    fell_s: float = 0.0  # In real time.
-    engine_s: float = 0.0
+    fell_s: float = 0.0  # When it last did, in real time.
+    engine_s: float | None = None
     asked_s: float | None = None  # While its pulse is awaited.
 
 
@@ -42,16 +52,18 @@ class Gauge:
     async def follow(self) -> None:
         """A pulse would make a fixed radio solve, and so they are left out."""
         machine, members = self._machine, self._machine.crew.members
-        solvers = [robot for robot in machine.feeding.acknowledged if robot in members]
-        solvers = [robot for robot in solvers if members[robot].role != "relay"]
+        solvers = [robot for robot, member in members.items() if member.role != "relay"]
         turns = itertools.cycle(solvers)
         async with asyncio.TaskGroup() as calls:
             while machine.roll.is_steered:
                 asked_s = self._clock.now_s
-                await machine.airwaves.tell(Relay.heal, [])
+                await machine.airwaves.tell(Relay.apply, [])  # A relay that lags is slow to answer.
                 relays_s = self._clock.now_s - asked_s
                 lags_s = [lag_s for robot in solvers if (lag_s := self._lag_s(robot)) is not None] or [0.0]
-                strains = statistics.fmean(lags_s) / MEAN_LAG_S, max(lags_s) / WORST_LAG_S
+                strains = (
+                    typical_s(lags_s) / MEAN_LAG_S,
+                    max(lags_s) / WORST_LAG_S,
+                )
                 machine.roll.standing.strain = max(*strains, relays_s / RELAY_LAG_S)
                 for robot in itertools.islice(turns, min(len(solvers), MOST_PULSES)):
                     if (lag := self._lags.get(robot)) and lag.asked_s is None:
@@ -75,8 +87,16 @@ class Gauge:
             self._lags[robot] = _Lag(life)
             return None
         lag = self._lags[robot]
+        if lag.engine_s is None:
+            return None
         silent_s = 0.0 if lag.asked_s is None else self._clock.now_s - lag.asked_s
         lag_s = feeding.behind_s.get(robot, 0.0) + lag.engine_s + silent_s
-        lag.fell_s = time.monotonic() if lag_s <= lag.last_s else lag.fell_s
-        lag.least_s, lag.last_s = min(lag.least_s, lag_s), lag_s
-        return None if time.monotonic() > lag.fell_s + STALL_S else lag_s - lag.least_s
+        lag.last_s, lag.fell_s = lag_s, time.monotonic() if lag_s <= lag.last_s else lag.fell_s
+        if time.monotonic() > lag.fell_s + STALL_S:
+            return None
+        if lag_s < lag.least_s:
+            lag.least_s, lag.least_at = lag_s, (self._clock.now_s, time.monotonic())
+        losing_s, real_s = self._clock.now_s - lag.least_at[0], time.monotonic() - lag.least_at[1]
+        if lag.least_s <= CAUGHT_UP_S:
+            return lag_s
+        return lag_s - lag.least_s if losing_s > GRACE_S and real_s > REAL_GRACE_S else None
