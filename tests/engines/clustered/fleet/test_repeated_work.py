@@ -1,7 +1,10 @@
 """What a settling robot has worked out once, it doesn't work out again."""
 
+import numpy as np
+
 from driftmap.engines.clustered.belief.believing import Believer
 from driftmap.engines.clustered.evidence import evidence
+from driftmap.engines.clustered.path import calibrating
 from driftmap.model.messages import Reach
 from driftmap.outliers.miscalibration import Miscalibration
 from tests.engines.clustered.drives import drive
@@ -36,6 +39,19 @@ def test_a_solve_takes_the_choice_that_its_step_has_made(monkeypatch):
     solving.expire()
     solving.outlook()
     assert not choices
+
+
+def test_the_calibration_of_an_early_stretch_is_not_fitted_again(monkeypatch):
+    monkeypatch.setattr(calibrating, "_REACH", 1)
+    monkeypatch.setattr(calibrating, "_SPANS", 1)
+    path = Table({0: renumbered([prior_at(0, 2), *drive(2, 1600)])}).rest().engine(0)._mapper._path
+
+    def along_the_path():
+        return [calibrating.pool_at(path.store, path._issued, pose).shown for pose in range(0, 1600, 400)]
+
+    first, fits = along_the_path(), calls_of(monkeypatch, calibrating, "_shown_between")
+    np.testing.assert_equal(along_the_path(), first)
+    assert len(path.store.calibrations) < len(first) and not fits
 
 
 def test_a_conflict_does_not_have_one_solutions_calibration_estimated_twice(monkeypatch):
