@@ -1,5 +1,6 @@
 """Who is in reach, as far as custody is concerned."""
 
+from bisect import bisect_left
 from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass, field
 
@@ -30,3 +31,10 @@ class Company:
         if robot == self.own[0]:
             return life == self.own
         return robot in self.hops and self.lives.get(robot, number) == number
+
+
+def nearest_first(robot: int, hops: Mapping[int, int]) -> list[int]:
+    """Its peers. Among the equally near it prefers the next ids, so that a crowd shares a burden."""
+    ids = sorted(hops)
+    at = bisect_left(ids, robot)
+    return sorted([*ids[at + (robot in hops) :], *ids[:at]], key=hops.__getitem__)
