@@ -26,6 +26,26 @@ That one miss was older. The strain cost a true survey, and the other five allow
 that placing is a covered conflict. It went from 399 sigma to 1.4, and none of 12 fresh drives missed. The true surveys are still rejected.
 
 Of 150 fresh mines with two false surveys (seeds 1001 to 1448, in threes), two with over four surveys still miss. In 1112 one mistake explains all five.
-In 1229 three conflicts are listed, and none of them is the truth. That was not traced.
+In 1229 three conflicts were listed, and none of them was the truth.
 
-**Tests.** `test_two_false_partial_surveys_are_rejected_or_covered` and `test_and_so_are_two_among_a_few`. Seed 32 of the latter has only four surveys.
+## The root: the plane had no axles
+
+The first cause above said so, and its fix only worked round it. A map that stayed in a local frame kept each survey as a bare hinge, at the placeholder of 0 on the axis that it doesn't measure. That had three effects.
+
+- Nothing tested those surveys against the map's shape.
+- The tags' means were up to 54 m from the batch solution, along that axis.
+- A rival's cover is worked out by hanging its frame on its hinges. On placeholders, it hung anywhere, and so missed the tag of a false survey.
+
+Now a frame in the plane gets an axle too, if one of its surveys is partial, and the rule that barred the untested selection is deleted. These are 90 fresh mines, seeds 2000 to 2089.
+
+| | before | now |
+| --- | --- | --- |
+| a mean is over 1 cm from the batch solution | 16 | 0 |
+| a sigma is under the batch's | 2 | 0 |
+| a tag is over 5 sigma from the truth | 7 | 2 |
+| CPU, s | 52 | 74 |
+
+Both that are left have two false surveys where one mistake explains all ([limits](../limits.md)): 2084 has four surveys, and in 2081 four of five fit by chance. Seed 1229 went from 1,524 sigma to 1.7, and seed 32 to 0.7.
+Maps with a prior or whole surveys pay nothing. In 2035 the audit still calls a local frame unclaimed, as it did before, which is only cautious.
+
+**Tests.** `test_two_false_partial_surveys_are_rejected_or_covered`, `test_and_so_are_two_among_a_few`, `test_and_two_among_five` and `test_tags_that_only_such_surveys`.

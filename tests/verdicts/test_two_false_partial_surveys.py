@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from driftmap.robot.queries import JointQuery
-from tests.open_bugs import open_bug, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.mines import UNMEASURED, Camera, Mine, cruise
 from tests.verdicts.test_ties_that_go_uncovered import partly_surveyed
-from tests.verdicts.told import MISSED, played
+from tests.verdicts.told import played
 
 
 @with_control
@@ -55,6 +55,11 @@ def test_where_one_mistake_explains_them_as_well_as_two_no_place_is_said_to_be_p
     assert placed and answer["protection_m"] == [None] * len(placed)
 
 
-@open_bug(MISSED, "three conflicts are listed, and none is the truth")
 def test_and_two_among_five_that_tie_in_many_ways():
     played(drawn(1229)).require_covered()
+
+
+@pytest.mark.parametrize("seed", [32, 2035, 2078], ids=["a tie", "two placings", "any three would fit"])
+def test_tags_that_only_such_surveys_put_in_the_mines_frame_are_at_the_batch_solution(seed):
+    finding = played(drawn(seed)).finding()
+    assert finding.compared and finding.near and finding.smallest_ratio >= 1, finding.distance

@@ -1,7 +1,8 @@
 """Surveys and priors that leave a path in a local frame, but shape it.
 
-Surveys in a line leave a path in space free to roll, and a prior may leave some of its axes unmeasured. The
-mine's frame becomes one more pose of that local frame, and each of them a measurement from there.
+Surveys in a line leave a path in space free to roll, surveys of one axis may allow two placings, and a prior
+may leave some of its axes unmeasured. The mine's frame becomes one more pose of that local frame, and each of
+them a measurement from there.
 """
 
 from collections import defaultdict
@@ -112,7 +113,7 @@ def _bare_hinges(selection: Selection, is_survey: Bools) -> dict[int, dict[int, 
     """By frame and landmark's node: its copy there."""
     problem, frames = selection.solution.problem, selection.inliers.frames
     keys, inside = problem.keys, selection.solution.inside[problem.end_claim]
-    if problem.group.dim < 3 or not len(keys.copies):
+    if not len(keys.copies):
         return {}
     is_bare = np.isin(keys.copies, problem.end_node[is_survey])
     is_bare &= ~np.isin(keys.copies, problem.end_node[inside & ~is_survey & ~problem.borrowed])
@@ -122,6 +123,10 @@ def _bare_hinges(selection: Selection, is_survey: Bools) -> dict[int, dict[int, 
         copy = problem.node_count - len(keys.copies) + at
         hinges[int(frames[copy])].setdefault(int(keys.copies[at]), copy)
     several = {frame: copies for frame, copies in hinges.items() if len(copies) > 1}
+    if several and problem.group.dim == 2:  # There two whole surveys tie the frame, unless one is false.
+        factors = (problem.claims[at].factor for at in problem.end_claim[is_survey].tolist())
+        partial = keys.find([x.landmarks[0] for x in factors if x and x.landmarks and is_partial(x)])
+        several = {frame: copies for frame, copies in several.items() if np.isin([*copies], partial).any()}
     rough = rough_ends(selection.solution) if several else {}
 
     def is_a_wall(copies: dict[int, int]) -> bool:
