@@ -35,6 +35,30 @@ def test_a_closure_beside_a_peers_prior_counts_in_the_protection_level(trigger):
         assert tag["protection_m"] > batch.seen_from(0, 250, tag["id"]) - 1e-4, "the level is too low"
 
 
+@pytest.mark.parametrize("dim", [2, pytest.param(3, marks=pytest.mark.long)])
+@pytest.mark.parametrize(
+    "closures",
+    [
+        pytest.param([(1, 6, 0, 250)], id="the peer owns it"),
+        pytest.param([(0, 250 + n, 1, 2 * n) for n in range(4)], id="a crowd"),
+        pytest.param([(0, 250, 1, 70)], id="it is near that prior in metres, but not in steps"),
+    ],
+)
+def test_such_a_level_is_one_to_one_and_a_half_times_the_batchs(dim, closures):
+    mine = Mine(0, 30, dim).hang_tags(6)
+    for robot in 0, 1:
+        mine.drive(robot, [cruise(20, 1)], Camera(reach_m=12), start_m=5 * robot)
+    for ends in closures:
+        mine.closure(*ends)
+    told = played(mine)
+    solution = (auditor := Auditor(told.table.logs.get)).solution(told.snapshot)
+    batch = auditor.protection(told.snapshot.evidence, solution)
+    for robot, pose in closures[0][:2], closures[0][2:]:
+        for tag in json.loads(told.table.query(robot, NearbyQuery(pose, 12.0)))["landmarks"]:
+            level_m = batch.seen_from(robot, pose, tag["id"])
+            assert level_m - 1e-4 < tag["protection_m"] < 1.5 * level_m + 1e-4
+
+
 def test_a_false_survey_beside_a_local_frame_in_space_fits_as_a_true_one_would_and_is_protected():
     """It is 12 cm off. The other evidence is that of a mine whose tag is there, so no cover can be owed."""
     group = GROUPS[3]

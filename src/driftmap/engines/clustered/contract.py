@@ -170,4 +170,4 @@ class Forces(Protocol):
         """The same for the Λ by which those forces fall as a pose gives way. No term states it."""
 
     def springs(self, first: int, last: int) -> Springs:
-        """Each of the robot's own closures that is felt in that range. It knows no other's far pose."""
+        """Each closure that is felt in that range, if its other end's pose is known."""

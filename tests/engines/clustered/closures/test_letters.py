@@ -19,7 +19,7 @@ def items_of(group, rng):
     gain = rng.integers(-40, 40, (dof, 4, dim)) / letters.GAIN_STEPS
     return [
         Ask(seq, 0, LARGEST, 9, tags, points, np.zeros(dof), small, root),
-        Ask(3, 2, 0, letters.MARKS - 1, tags, points, unit, small, root),
+        Ask(3, 2, 0, letters.MARKS - 1, tags, points, unit, small, root, own_pose=LARGEST),
         Answer(
             seq, 511, 12, 1, 2, True, unit, small, root, half, gain, np.array([-4]), np.ones((1, dim)), pins
         ),

@@ -56,10 +56,10 @@ def first_asks(free: Window, named: Bools, claimed: Floats, rows: Rows) -> list[
     seen = (free.points - claimed[:, None, : group.dim]) @ group.rotation(claimed)
     shapes = {i: (free.landmarks[named[i]], seen[i, named[i]]) for i in firsts.values()}
     logs, (shifts, roots) = group.difference(claimed[leads], claimed), told(group, rows)
-    heads = zip(*(rows[name].tolist() for name in ("seq", "told_version", "peer_pose", "mark")), strict=True)
+    columns = (rows[name].tolist() for name in ("seq", "told_version", "peer_pose", "mark", "pose"))
     return [
-        Ask(seq, version, pose, mark, *shapes[leads[i]], logs[i], shifts[i], roots[i])
-        for i, (seq, version, pose, mark) in enumerate(heads)
+        Ask(seq, version, pose, mark, *shapes[leads[i]], logs[i], shifts[i], roots[i], own_pose=own_pose)
+        for i, (seq, version, pose, mark, own_pose) in enumerate(zip(*columns, strict=True))
     ]
 
 

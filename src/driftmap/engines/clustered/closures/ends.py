@@ -37,7 +37,7 @@ def row_type(dof: int) -> np.dtype[Any]:
             ("pose", "<i8"),
             ("peer", "<i8"),
             ("seq", "<i8"),  # The closure's, in its owner's log.
-            ("peer_pose", "<i8"),  # Only at the owner's end.
+            ("peer_pose", "<i8"),  # At the other end: the complement of the owner's, or 0 if it is unknown.
             ("mark", "<u2"),
             ("told_version", "<u2"),
             ("heard_version", "<u2"),

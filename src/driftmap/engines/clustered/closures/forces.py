@@ -169,8 +169,10 @@ class EndForces:
 
     def springs(self, first: int, last: int) -> Springs:
         rows = self._ends.around(first, last).rows if first <= last else self._ends.blank(0)
-        rows = rows[standing(self._robot, rows, self._believed)[1] & rows["owned"]]
-        return Springs(rows["pose"], rows["peer"], rows["peer_pose"], _stiffness_of(self._group, rows))
+        is_known = rows["owned"] | (rows["peer_pose"] < 0)
+        rows = rows[standing(self._robot, rows, self._believed)[1] & is_known]
+        peer_poses = np.where(rows["owned"], rows["peer_pose"], ~rows["peer_pose"])
+        return Springs(rows["pose"], rows["peer"], peer_poses, _stiffness_of(self._group, rows))
 
     def _between(self, first: int, last: int) -> tuple[Ints, Floats, Floats]:
         pages = self._ends.pages.irange(first // PAGE_POSES, last // PAGE_POSES)
