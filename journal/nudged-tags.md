@@ -36,16 +36,39 @@ At first every covered place had its bend. But two sound fault schedules score 2
 So the bend now needs seven sigma, a χ² of 49, which was chosen knowing those two; seed 300008 has 62. A fainter move widens only its own tag. In seeds 320000 to 320039 that adds no miss at six sigma.
 
 In 40 fresh fleets, 26 moves had a χ² over 49, and six of those missed. In three, the moved tag's own lone looks had passed for noise of up to 4.9 times the variance, which widened the cover's gate too.
-Going by the fit of all the evidence there (`gate-by-the-whole-fit.patch`) mended those three, and was undone. In the sound scenario `straight` it took the gate's scale from 3.19 to 1, covered a sound surveyed tag
-as if it had moved, and made error bars 1.24 times too wide, which the audit fails. So 320001 misses, as it does in release 0.6.0. Of the other three, one has a χ² of 57, one a pose at 6.2 sigma, and in one a calibration explains the looks away (320020, 320039 and 320008).
-Moves with a χ² under 49 are mostly missed, and leave the tag 20 to 45 sigma off.
+Going by the fit of all the evidence there mended those three, and was undone. In the sound scenario `straight` it took the gate's scale from 3.19 to 1, covered a sound surveyed tag
+as if it had moved, and made error bars 1.24 times too wide, which the audit fails. Of the other three, one had a χ² of 57, one a pose at 6.2 sigma, and in one a calibration seemed to explain the looks away (320020, 320039 and 320008).
+Moves with a χ² under 49 were mostly missed, and left the tag 20 to 45 sigma off.
 
-**Not built:** keeping every look at a surveyed tag raw. That would grow with the hours.
+## One test in place of four
+
+Those figures counted only moves with a χ² over 49. A central test that is told the tag, and tries every time for the move, sees them from about 28 on at one false alarm in 100,000. Of 55 such moves, 19 were missed.
+We printed each one's claims and scores. In 15 the judge held the looks that showed the move, and never tested them together. It tested all the looks, sums against raw looks, raw looks against sums, and a last lone look.
+None of those is the likelihood ratio, in which each robot has the new place from some pose on.
+
+| change | what it does | of those 19, still missed |
+| --- | --- | --- |
+| the judge tests the best set of that form. Rejected looks within a metre count, if the others lean their way. Its gate goes by the noise that is left once the move is allowed | it replaces three of the four tests | 6 |
+| the owner's cut also counts what the sums say of the earlier place, at odds of 10⁻³ for a surveyed tag | 320028, 320039 and 320040 | 3 |
+| the bend is the map's exact response to those looks, and is covered from the usual gate on | two poses that were 6.2 and 7.3 sigma off | 1 |
+
+Fresh seeds then missed 8 of 81. We guessed that a calibration had explained those moves away, and mended that to no effect. In fact the owner tried only the cut that a rough score liked best.
+That score holds the poses still and takes each axis alone, and gave 10 where the true gain was 53, and 17 where it was 1. Now each later look gets a landmark of its own in one elimination, which gives every cut's gain exactly. That mended four of the eight.
+
+| fresh seeds 340000 to 340089, with all of it | moves that the central test sees | missed |
+| --- | --- | --- |
+| the owner's odds are 10⁻³ (chosen) | 76 | 1 |
+| 10⁻² | 76 | 1 |
+
+That one has a single look of the new place, which is rejected. Its log is that of a mine in which the look is false and nothing has moved.
+
+**What is left** are moves with a central χ² of 27 to 32, which is at the central test's own limit (320012, 330010, 330047 and 330070). The owner sees 11 to 13 of that, and sums the looks. Later looks can then no longer add to it.
+Only keeping every look at a surveyed tag raw would mend those, and that would grow with the hours.
 
 ## What it costs
 
 In three runs of eight robots (`underfold` twice, and `levels`), none of these tests fired in 1,201 pieces and 746 selections. The owner's two took 0.3% of the CPU.
-By their gates, sound sensors leave about one raw piece for each 10,000 tracks of a surveyed tag, and one for each million other tracks.
+By their gates, sound sensors leave about one raw piece for each 10,000 tracks of a surveyed tag, or for each 250 that have at most 16 looks, and one for each million other tracks.
 A tag that has really moved keeps the path beside it raw, as larger moves did already.
 
-**Tests.** `test_a_move_that_a_central_test_would_see_is_disputed`, `test_a_surveyed_tag_covers_a_move_that_few_looks_show` and `test_and_one_that_a_sum_hides`.
+**Tests.** `test_a_move_that_a_central_test_would_see_is_disputed`, `test_a_surveyed_tag_covers_a_move_that_few_looks_show`, `test_and_one_that_a_sum_hides` and `test_and_one_that_only_all_the_later_looks_show`.

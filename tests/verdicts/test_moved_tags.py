@@ -17,7 +17,7 @@ from tests.verdicts.mines import (
     cruise,
     there_and_back,
 )
-from tests.verdicts.told import MISSED, played
+from tests.verdicts.told import MISSED, Told, played
 
 
 def require_both_places(mine, tag):
@@ -100,10 +100,21 @@ def test_and_one_that_a_sum_hides(robot):
     played(mine := seldom_seen(300008), robot).require_covered(6, tags=mine.tags_at(np.inf))
 
 
-@open_bug(MISSED, "the looks pass for noise or for a calibration, or no one test has enough of them")
-@pytest.mark.parametrize("seed", [320001, 320008, 320020])
-def test_and_one_that_still_goes_unseen(seed):
-    played(mine := seldom_seen(seed)).require_covered(6, tags=mine.tags_at(np.inf))
+ONCE_UNSEEN = {
+    320001: "its looks pass for noise",
+    320008: "the one look that is rejected is of the old place",
+    320020: "no one look and no sum shows it",
+    320039: "it passes for a calibration",
+    320040: "only the sums make a cut plain",
+    330089: "a rough test would cut at the wrong look",
+}
+
+
+@pytest.mark.parametrize("seed", ONCE_UNSEEN, ids=ONCE_UNSEEN.get)
+def test_and_one_that_only_all_the_later_looks_show(seed):
+    table = played(mine := seldom_seen(seed)).table
+    for robot in 0, 1:
+        Told(mine, table, robot).require_covered(6, tags=mine.tags_at(np.inf))
 
 
 @pytest.mark.long

@@ -8,7 +8,6 @@ Rao's score test, and is χ² with a degree of freedom for each axis.
 import numpy as np
 from scipy.sparse import csr_array
 
-from driftmap.gaussian import regular
 from driftmap.gaussian.cholesky import Sparse
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.ragged import runs, spans
@@ -24,14 +23,6 @@ def chi2_of_tracks(tester: Tester, ends: Ints, track: Ints) -> Floats:
     return tester.chi2s(residual, predicted, np.linalg.norm(roots, axis=(1, 2)))[0]
 
 
-def likeliest_moves(tester: Tester, ends: Ints, track: Ints) -> tuple[Floats, Floats]:
-    """By label: that χ², and how far from their landmark those ends would go."""
-    residual, predicted, roots = _scores(tester, ends, track)
-    variances, axes = tester.unexplained(predicted, np.linalg.norm(roots, axis=(1, 2)))
-    gives = times(axes, times(axes.mT, residual) / variances)
-    return (residual * gives).sum(axis=1), -regular.solve(roots, gives[..., None])[..., 0]
-
-
 def chi2_of_moves(tester: Tester, ends: Ints, moves: Floats) -> Floats:
     """What it would add to the χ² if each end alone were that far from its landmark. It may be negative."""
     residual, predicted, roots = _scores(tester, ends, np.arange(len(ends)))
@@ -41,6 +32,18 @@ def chi2_of_moves(tester: Tester, ends: Ints, moves: Floats) -> Floats:
 
 def _scores(tester: Tester, ends: Ints, track: Ints) -> tuple[Floats, Floats, Floats]:
     """By label: f and B Σ Bᵀ, both whitened by A, and the root of A."""
+    pulls, held, coupling = pulls_of(tester, ends, track)
+    count, dim = pulls.shape
+    stiffness, axes = np.linalg.eigh(held)
+    least = 1e-9 * np.abs(stiffness).max(axis=1, keepdims=True) + 1e-30
+    roots = np.sqrt(np.maximum(stiffness, least))[:, None]
+    whiten = (axes / roots).mT
+    predicted = whiten @ tester.solution.sigma.projected(dim * np.arange(count + 1), coupling) @ whiten.mT
+    return times(whiten, pulls), predicted, (axes * roots).mT
+
+
+def pulls_of(tester: Tester, ends: Ints, track: Ints) -> tuple[Floats, Floats, csr_array]:
+    """By label: f, A, and the rows of B."""
     solution, problem, lineariser = tester.solution, tester.solution.problem, tester.solution.lineariser
     dim, count, label = problem.group.dim, int(track.max()) + 1, np.full(len(problem.end_node) + 1, -1)
     label[ends] = track
@@ -59,13 +62,7 @@ def _scores(tester: Tester, ends: Ints, track: Ints) -> tuple[Floats, Floats, Fl
     reached, places = np.unique(at[1], return_inverse=True)
     coupling = csr_array((values, (at[0], places)), shape=(dim * count, len(reached)))
     coupling = coupling @ lineariser.sparse(solution.jacobian, reached)
-    stiffness, axes = np.linalg.eigh(held)
-    least = 1e-9 * np.abs(stiffness).max(axis=1, keepdims=True) + 1e-30
-    roots = np.sqrt(np.maximum(stiffness, least))[:, None]
-    whiten = (axes / roots).mT
-    predicted = whiten @ solution.sigma.projected(dim * np.arange(count + 1), coupling) @ whiten.mT
-    residual = times(whiten, pulls + (coupling @ tester.step).reshape(count, dim))
-    return residual, predicted, (axes * roots).mT
+    return pulls + (coupling @ tester.step).reshape(count, dim), held, coupling
 
 
 def squared_pulls(solution: Solution) -> Floats:

@@ -108,14 +108,21 @@ class Fit:
         own = self.sighting_rows, self.chain.seen_from, self.chain.tracks
         return own if self.up is None else plumb.among_sightings(self.chain, self.rotations, self.up, own[0])
 
-    def eliminated(self, pinned: bool = False) -> "Elimination":
-        """With `pinned`, the first pose is known to be where it is."""
+    def eliminated(self, pinned: bool = False, apart: Ints | None = None) -> "Elimination":
+        """With `pinned`, the first pose is known to be where it is.
+
+        Each of the `views` that is `apart` is of a copy of its landmark, whose columns follow the shape's.
+        """
         dof, steps, (seen, seen_from, tracks) = self.chain.group.dof, self.step_rows, self.views
+        width = self.shape.size
+        if apart is not None:
+            tracks, width = tracks.copy(), width + self.chain.group.dim * len(apart)
+            tracks[apart] = len(self.shape) + np.arange(len(apart))
         if pinned:
             steps, seen = steps.copy(), seen.copy()
             steps[:1, :, :dof] = seen[: seen_from.searchsorted(1), :, :dof] = 0
         hold = _PINNED if pinned else _FREE
-        return Elimination(self, *kernels.eliminate(steps, seen, seen_from, tracks, self.shape.size, hold))
+        return Elimination(self, *kernels.eliminate(steps, seen, seen_from, tracks, width, hold))
 
     def settled(
         self, pinned: bool = False, near: Sequence[Gaussian] = (), tolerance_m: float = TOLERANCE_M
