@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.test_small_moves import TAG, passes
-from tests.open_bugs import open_bug, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.drawn.rigs import DrawnMine
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.knocks import Knock
@@ -17,7 +17,7 @@ from tests.verdicts.mines import (
     cruise,
     there_and_back,
 )
-from tests.verdicts.told import MISSED, Told, played
+from tests.verdicts.told import Told, played
 
 
 def require_both_places(mine, tag):
@@ -117,10 +117,14 @@ def test_and_one_that_only_all_the_later_looks_show(seed):
         Told(mine, table, robot).require_covered(6, tags=mine.tags_at(np.inf))
 
 
-@pytest.mark.long
-@open_bug(MISSED, "three rejected ranges give no second place; the wrong tag size was not traced")
-@pytest.mark.parametrize("seed", [8200006, 9410070], ids=["a move among ranges", "a tag size with tilts"])
-def test_a_drawn_fleet_whose_tags_still_mislead(seed):
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(8200006, id="a move among ranges"),
+        pytest.param(9410070, id="a tag size that changes after a summed drive", marks=pytest.mark.long),
+    ],
+)
+def test_a_drawn_fleet_whose_tags_once_misled(seed):
     failures = Trial(seed).run().failures
     assert not failures, failures[0]
 

@@ -474,7 +474,8 @@ def _usual_unknowns(
 
     raw, drives = stated.robot[by_strain(stated.robot)], by_strain(stated.drive)
     chosen = np.append(suspects, raw[~np.isin(raw, suspects)])[:most]
-    robots, counts = np.unique(stated.robot[drives], return_counts=True)
+    # A suspect's sums may be of an earlier drive.
+    robots, counts = np.unique(np.append(stated.robot[drives], suspects), return_counts=True)
     drives = drives[np.isin(stated.robot[drives], np.intersect1d(chosen, robots[counts > 1]))][:_MOST_DRIVES]
     parts = [*(stated.robot == chosen[:, None]), *(stated.drive == stated.drive[drives, None])]
     offsets = np.hstack([own, *(own * part[:, None] for part in parts)])
