@@ -29,6 +29,7 @@ def drive(robot: driftmap.RobotClient, path: str) -> None:
             if turn % HZ == 0:
                 sigma_m = pose.covariance.diagonal()[:2].max() ** 0.5
                 print(f"{pose.t:6.1f} s: {pose.mean.round(2)} in {pose.frame}, sigma {sigma_m:.2f} m")
+    robot.post([], pause=True)
 
 
 if len(sys.argv) > 2:
