@@ -82,7 +82,19 @@ Now a calibration brings back only the closures that then pass the plain gate. W
 | `ntu_r3_02` wifi | 93%, 3.5 | 93%, 3.5 | 87 to 89% |
 
 The oracle has all the data and the labels of the false closures, and covers its posterior of each of ten sets of steady errors. So on four logs the rest is a limit. The second row fell because the false rival had also doubled every sigma.
-It is under the oracle, for no known reason, and so is an open bug. Freeing every axis once one is off gave 71%, and nothing elsewhere, so it was left out. A sandwich of residuals gave the oracle only 52 to 93%.
+It seemed to be under the oracle, and [is not](#the-log-that-seemed-under-the-oracle). Freeing every axis once one is off gave 71%, and nothing elsewhere, so it was left out. A sandwich of residuals gave the oracle only 52 to 93%.
+
+### The log that seemed under the oracle
+
+The oracle had two advantages that no robot can have. It was told the labels, and it dropped the correlations that the log states, so its means were not the batch's. The robots hold 67%.
+
+| the oracle, with an offset on every axis | with the labels | with the robots' verdicts |
+| --- | --- | --- |
+| each axis by itself, as at first | 80% | 66% |
+| the noise as it is stated | 43% | 40% |
+
+The robots keep one false closure and reject one true one. That false one has a χ² of 18 to 22 against all the rest, or 2.8 to 3.2 sigma, and at least eight true closures fit worse. So no test finds it.
+We had suspected the model of the steps' errors. But a scale and a mount give the oracle within four points of what constant offsets do, on the robots' verdicts.
 
 ## Still open
 

@@ -5,11 +5,14 @@ import json
 from pathlib import Path
 
 import msgspec
+import numpy as np
+import pytest
 
+from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Measurement, Odometry
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_calibration import converged
-from tests.open_bugs import open_bug, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.told import MISSED, REJECTED, worst_sigmas
 
 
@@ -46,7 +49,23 @@ def test_a_true_step_after_a_turn_on_the_spot_is_kept(trigger):
     assert not any(isinstance(each, Odometry) for each in rejected), REJECTED
 
 
-@open_bug("robot 0 inflates", "either the robot or the audit is wrong by a factor of 23")
 def test_a_short_drive_among_unsurveyed_beacons_passes_the_audit():
-    verdict = converged(settled(frozen("radio_beacons")["logs"]))
-    assert verdict.held, verdict.detail
+    table = settled(frozen("radio_beacons")["logs"])
+    assert (verdict := converged(table)).held, verdict.detail
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_and_the_same_drive_holds_the_truth_wherever_its_beacons_are(seed):
+    """The recording has no truth. So its steps become the true ones, and its ranges are measured again."""
+    [log], rng, group = frozen("radio_beacons")["logs"], np.random.default_rng(seed), GROUPS[2]
+    bearings, pose, places = rng.uniform(-np.pi, np.pi, 4), group.identity(), {}
+    for each in log[1:]:
+        value, noise = np.array(each["value"]), rng.standard_normal(len(each["sigma"])) * each["sigma"]
+        if each["kind"] == "odometry":
+            pose, each["value"] = group.compose(pose, value), group.retract(value, noise).tolist()
+        else:
+            tag = each["landmark"]
+            place = places.setdefault(tag, group.cartesian(np.array([value[0], bearings[tag]])))
+            each["value"][0] = float(np.linalg.norm(place - pose[:2]) + noise[0])
+    assert worst_sigmas((table := settled([log])).snapshot(0).landmarks, places) < 4, MISSED
+    assert (verdict := converged(table)).held, verdict.detail

@@ -9,6 +9,9 @@ the error that Σ allows along the tunnel. With σθ² the variance of the headi
 adds that variance across each of Σ's axes. It is never negative in any direction, and needs no lever.
 """
 
+from collections.abc import Iterable
+from functools import reduce
+
 import numpy as np
 
 from driftmap.gaussian.kernel import kernel
@@ -35,6 +38,17 @@ def widened(covariances: Floats, turn_rad2: Floats, noise_scale: float, dim: int
     variances = np.einsum("nii->ni", out)  # A view.
     variances[variances > _UNMEASURED] *= MARGIN**2
     return out * MARGIN**2
+
+
+def positive(matrices: Floats) -> Floats:
+    """Symmetric matrices without their negative parts."""
+    values, axes = np.linalg.eigh(matrices)
+    return np.asarray(axes * values.clip(0)[..., None, :] @ axes.mT)
+
+
+def widest(covariances: Iterable[Floats]) -> Floats:
+    """Covariances that hold them all."""
+    return reduce(lambda one, other: one + positive(other - one), covariances)
 
 
 def pose_turns(covariances: Floats, dim: int) -> Floats:

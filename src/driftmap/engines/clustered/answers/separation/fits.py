@@ -75,6 +75,8 @@ def fitted(graph: Graph, hypothesis: Hypothesis, nodes: Floats, *, moves: bool =
     group = graph.group
     damping = _damping(graph, hypothesis)
     damping[: group.dof] = 1.0
+    # Ranges may leave a tag anywhere on an arc, and a long step along its tangent would miss them all.
+    damping[graph.ranged[:, None] * group.dof + np.arange(group.dim)] = 1.0
     for iteration in range(_ITERATIONS + _STEADIED if moves else 1):
         if iteration == _ITERATIONS:  # It swings about a loose joint, and each swing strains what is stiff.
             damping[: len(nodes) * group.dof] = 1.0

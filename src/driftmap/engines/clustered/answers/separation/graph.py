@@ -66,6 +66,7 @@ class Graph:
         self.steps = Rows(STEPS, group.pose_residual, own.seqs, firsts, lasts, own.values, own.roots)
         self.rows, count = [self.steps], len(self.ids)
         self.tags, self.looks = self._add_sightings([m for m in drive if isinstance(m, Sighting)], hints)
+        self.ranged = self.looks.tags[np.isin(self.looks.seqs, [*hints])]  # The tags that have ranges alone.
         self.start = np.tile(group.identity(), (count + 2 * len(self.tags) + 1, 1))
         self.start[:count] = _reckoned(group, self.steps)
         order = np.isin(self.looks.seqs, out).argsort(kind="stable")

@@ -85,7 +85,7 @@ class Finding(NamedTuple):
                 rival(blame.hypothesis, blame.fit.nodes),
                 blame.is_loose[poses] if blame.is_local else None,
             )
-            rivals.append(other._replace(spreads=positive(other.spreads - own.spreads), only=only))
+            rivals.append(other._replace(spreads=widening.positive(other.spreads - own.spreads), only=only))
         return cls(graph.ids[poses], graph.tags[near], own.shape, rivals)
 
 
@@ -154,7 +154,7 @@ class Placed:
         is_unseen = (own.diagonal()[is_held] < DAMPING) & (np.arange(len(offset)) >= gaps.size)
         rest = rest + np.diag(is_unseen / (IN_VIEW_M + np.abs(gaps).max()) ** 2)
         whole = regular.inverse(own + picks.T @ rest @ picks + DAMPING * np.eye(len(is_held)))
-        excess = positive(picks @ whole @ picks.T - believed.covariance) * self._scale
+        excess = widening.positive(picks @ whole @ picks.T - believed.covariance) * self._scale
         self._move, self._excess = whole @ picks.T @ rest @ offset, picks.T @ excess @ picks
         gap, tags = picks @ self._move - offset, slice(len(ends) * group.dof, None)
         self.strain = float(gap @ rest @ gap + self._move @ own @ self._move)  # The χ² of joining the two.
@@ -185,9 +185,3 @@ def _marginal(information: Floats, is_kept: Bools) -> Floats:
     kept, others = information[is_kept], information[~is_kept]
     damped = others[:, ~is_kept] + DAMPING * np.eye(len(others))
     return kept[:, is_kept] - kept[:, ~is_kept] @ regular.solve(damped, others[:, is_kept])
-
-
-def positive(matrices: Floats) -> Floats:
-    """Symmetric matrices without their negative parts."""
-    values, axes = np.linalg.eigh(matrices)
-    return np.asarray(axes * values.clip(0)[..., None, :] @ axes.mT)

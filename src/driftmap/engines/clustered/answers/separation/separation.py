@@ -1,19 +1,19 @@
 """What a belief's error bars need, so that they cover the rivals that its robot's own log shows."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import reduce
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 from weakref import WeakMethod
 
 import numpy as np
 
-from driftmap.engines.clustered.answers.separation.rivals import Believed, Finding, Placed, positive
+from driftmap.engines.clustered.answers.separation.rivals import Believed, Finding, Placed
 from driftmap.engines.clustered.answers.separation.windows import Window, Windows
 from driftmap.engines.clustered.path import Path
 from driftmap.engines.clustered.path.store import Block
 from driftmap.gaussian import regular
 from driftmap.gaussian.factor import PoseKey, frame_name
 from driftmap.gaussian.ragged import found
+from driftmap.gaussian.widening import widest
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.belief import Belief
@@ -64,14 +64,14 @@ class Separation:
             is_own = (np.array(frames) == frame_name(believed.frame)) & (first <= ids) & (ids <= last)
             rows = found(finding.ids, ids)
             at = np.flatnonzero(is_own & (rows >= 0))
-            out[at] = _widest([out[at], *(rival.of_poses(rows[at], means[at]) for rival in rivals)])
+            out[at] = widest([out[at], *(rival.of_poses(rows[at], means[at]) for rival in rivals)])
             # A blind pose beyond an end hangs from that.
             for row, end in zip(np.array([0, -1])[believed.has_end], believed.poses, strict=True):
                 at = np.flatnonzero(is_own & (ids > finding.ids[-1] if row else ids < finding.ids[0]))
                 levers = group.along_frame_axes(means[at]) @ group.adjoint(group.between(means[at], end))
                 levers = levers @ group.along_frame_axes(end).T
-                need = _widest(rival.of_poses(np.array([row]), end[None]) for rival in rivals)
-                out[at] = _widest([out[at], levers @ need @ levers.mT])
+                need = widest(rival.of_poses(np.array([row]), end[None]) for rival in rivals)
+                out[at] = widest([out[at], levers @ need @ levers.mT])
         return out
 
     def of_map(self, said: Sequence[MapDoubt]) -> Sequence[MapDoubt]:
@@ -128,17 +128,12 @@ def _is_blind(block: Block) -> bool:
     return block.size == block.steps and not block.priors
 
 
-def _widest(covariances: Iterable[Floats]) -> Floats:
-    """Covariances that hold them all."""
-    return reduce(lambda one, other: one + positive(other - one), covariances)
-
-
 def _doubt(cover: _Cover, seq: int, said: Sequence[MapDoubt]) -> MapDoubt | None:
     """For its tags, if they need one. It has their largest moves, and each tag has the rest by itself."""
     finding, believed, rivals = cover
     tags, size, count = finding.tags[believed.has_tag], believed.points.size, 3 * believed.points.shape[1] - 3
     old = next((x for x in reversed(said) if x.seq <= seq and np.array_equal(x.tags, tags)), None)
-    need = _widest(x.of_tags for x in [x for x in rivals if x.strain < _REFUTED] or rivals)
+    need = widest(x.of_tags for x in [x for x in rivals if x.strain < _REFUTED] or rivals)
     plain = believed.covariance[-size:, -size:] * believed.noise_scale**2
     white = regular.inverse(regular.cholesky(plain))
     if not np.linalg.eigvalsh(white @ need @ white.T)[-1] > _FELT / (_NEWS if old else 1):

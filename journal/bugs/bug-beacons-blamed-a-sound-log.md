@@ -1,0 +1,26 @@
+# Unsurveyed beacons had error bars of a kilometre
+
+**How it showed.** A robot stands and then drives 4 m, with ranges alone to four beacons 18 to 62 m away. The audit called their error bars 23 times too wide, and the recording has no truth.
+By the time we looked it was 550 times, and the poses 390 times. The marked test had hidden that, since it failed with the same words.
+
+**Two causes.**
+
+1. [The cover](../one-cover.md) searches every log with ranges alone. Its own fit took undamped steps along a beacon's arc, whose sigma is 100 m, and ended with a χ² of 35,000. So it blamed a sound prior, and covered a world without it.
+   A tag with ranges alone is now damped in every step, as the first pose is. The worst pull is then 7, where the gate is 42.
+2. A tag's other places were covered one on top of another, and one beacon had five that were nearly the same. Each also took the covariance of the nearest landmark as that of the map there, though that was another beacon on its arc.
+   The cover is now the least that holds each place, and such a landmark doesn't speak for the map.
+
+| widest sigma of each beacon, m | | | | |
+| --- | --- | --- | --- | --- |
+| the batch | 84 | 6.9 | 3.9 | 112 |
+| before | 1,312 | 1,294 | 1,291 | 1,303 |
+| without the first cause | 237 | 92 | 21 | 177 |
+| without both | 132 | 25 | 21 | 177 |
+
+What is left covers the mirror images, and the audit passes it.
+
+**A truth for it.** We took the recording's steps as true, hung its beacons on drawn bearings, and measured again. In 30 such drives the worst beacon is 3.6 sigma off, and the worst pose 3.3.
+
+**Left.** In one of those 30, robot and audit end in different minima, 69 m apart, as they did before. The robot's error bars hold the truth.
+
+**Tests.** `test_a_short_drive_among_unsurveyed_beacons_passes_the_audit` and the next.
