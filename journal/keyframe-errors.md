@@ -15,6 +15,11 @@ Its offsets join those of the errors that owners state. So verdicts are made wit
 | the test at the selection's solution, and with all of the drive's steps and sightings in if two or more are out | 12 of 12 fleets kept every step, and were within 2.2 sigma. Fleet 103071 went from 9.9 sigma to 2.7, and the 26,640 m of the first report to 0.4 m |
 | moves are looked for with the lag taken out | three of those 12 had disputed a sound tag, and now none |
 
+**Stuck wheels look like a lag,** once their steps are forced in. In drawn fleet 9410024 that lag moved sightings by 4.7 m. The selection with it taken out began with 256 failures against 12, used up the allowance on their contests, and the robot stalled.
+We had blamed the removal of the bound on rivals, which only let the waste show. Now one solve tries the lag on the claims that are in, and it gets a selection only if they lose less than the failed ones could gain.
+That fleet's last belief takes 838 steps where it took 30,166, and it settles. Giving up on a contest by its count of failures would not do: the right selection there also begins with hundreds.
+Other fleets with keyframes still use up the allowance in their contests, such as 9500611 and 9501244. They say `stalled`, and are within 2.8 sigma.
+
 ## Noise
 
 | option | outcome |

@@ -29,7 +29,7 @@ The bound had hidden the waste: its 24 trials all went on one row, and the next 
 
 So the bound did not even keep that log from stalling. The allowance counts steps, whatever their size, which is why it takes minutes to use up.
 
-**What it still costs.** Drawn fleet 9410024 has stuck wheels among keyframes. It settled after 120 s of CPU at the last release, and now gives up after 151 s, within 2.7 sigma both times.
-Its steps in doubt are no rows, since sightings touch their poses. Other changes came between those two runs, and we did not measure this one alone.
+**What it still costs.** Drawn fleet 9410024 has stuck wheels among keyframes. It settled after 120 s of CPU at release 0.6.0, and then gave up after 151 s, within 2.7 sigma both times.
+Its steps in doubt are no rows, since sightings touch their poses. But the work went on [a lag that was not there](keyframe-errors.md), and it settles again.
 
 **Tests.** `test_a_rival_wins_however_many_have_lost_before_it`, `test_a_row_of_steps_in_doubt_is_one_rival` and `test_a_search_that_is_cut_short_is_not_settled`.

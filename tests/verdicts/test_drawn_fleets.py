@@ -26,13 +26,14 @@ def test_a_drawn_fleet_covers_the_truth(first):
 @pytest.mark.long
 @pytest.mark.parametrize(
     "seed",
-    [100605, 100630, 310369, 310345, 301351],
+    [100605, 100630, 310369, 310345, 301351, 9410024],
     ids=[
         "late sightings",
         "a sharp camera",
         "noisy steps after a quiet drive",
         "a spin among ranges",
         "a late camera",
+        "stuck wheels that look like a lag",
     ],
 )
 def test_a_drawn_fleet_that_has_missed_the_truth(seed):
