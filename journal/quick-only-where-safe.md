@@ -49,3 +49,34 @@ while a new solve gave 0.33 m and then a local frame.
 So the aim of 1% is missed. Nearly all of those waits are for sums and peers' records.
 All evidence from a peer makes the next call wait. Among hundreds of working robots there is always some, so nearly every call will wait for a solve and as long a rest:
 about 0.6 s at 7,500 tags, by the 0.3 s that such a solve takes. That was not measured.
+
+## Far conflicts, and news that only tightens the map
+
+**Problem.** A real disk from hour 4 of 400 robots lists one conflict, between two robots far away. Its robot gave 0.6 poses a second, as would every robot that held that map.
+And with 27 increments a second, the rule above makes every call in a large fleet wait, and keeps the robot solving for half its time.
+
+**A conflict now counts only where it is felt.** The fix asks the engine how much the covers of all rivals add at the pose, and at each tag around it. Under 5% of the pose's variance, neither side can move the pose by more than 0.4 sigma,
+so it doesn't matter if a sighting tips the tie. One that names any of the robot's last 512 measurements always counts, since a solve may go on to doubt the steps after it.
+On that disk, and on one of an overloaded fleet, the conflict is not felt. My first test failed since "around it" meant the nearest 32 tags, which in a small map were all of them. They now end at 200 m.
+
+**Peers' news may wait for 10 s, where the pose is checked.** The earlier objection was that a moved tag, or two false surveys that agree, would be overturned unseen. That is still so, for those seconds, and the answer says `unsolved_news`.
+What changed my mind was the scale. That news has already been on its way for 18 s at the median and 42 s at the 99th percentile, so the pose is the one that the robot would rightly have given a moment earlier.
+A steady caller's next fix comes after ten times the solve's time, and at most 5 s. The cases that testers had found all still wait, by one of these rules:
+
+| news | why it waits |
+| --- | --- |
+| any, if the pose's protection level is over 1 m or unbounded | one false prior, survey or step could be all that holds it. Along a real robot's 15 minutes the level was 0.03 to 0.35 m |
+| any, with no tags around the pose | closures then shape the map |
+| a prior or a survey, anywhere | it may outvote others |
+| a raw piece or measurement that names the robot, or a tag around it | whatever disagrees with a sum stays raw, so this is how a move or a slip shows |
+| a record of any kind that is not known to be tame, and over 256 raw ones | as before |
+
+Sums, terms and conditionals pass unread, and the front decodes a raw record only when the pose is asked for.
+
+| virtual robots, 600 calls | calls that wait, before | after |
+| --- | --- | --- |
+| 8, on two seeds | 3.5% (one seed) | 0.2 and 0.3% |
+| 16 | not run | 0.2% |
+
+**Not built: `/v1/nearby` and `/v1/relative` without a solve.** The fix has the tags as seen from its pose, and their protection levels would stay valid under dead reckoning. But a gyro bias of 0.1°/s for 5 s is 0.44 m at 50 m, where a solve gives centimetres.
+So it needs a filter over the pose and the tags. A trial of one took 1.2 ms, within 1 mm of a solve, in 2D and for sound sensors only. Its protection levels fell to 0.81 of the solve's.

@@ -104,7 +104,7 @@ class Pose(Dated):
     mean: Floats
     covariance: Floats
     reckoned_s: float
-    unsolved_news: bool = False  # Whether more news came while the call waited for its solve.
+    unsolved_news: bool = False  # Whether the robot holds news from its peers that this pose lacks.
 
 
 @dataclass(frozen=True)

@@ -4,13 +4,11 @@ import pytest
 
 from driftmap.formats import open_source
 from driftmap.virtual import VirtualFleet
-from tests.open_bugs import open_bug
 
 HZ = 20
 
 
 @pytest.mark.long
-@open_bug("too many calls wait", "any news from a peer may overturn the last solve")
 def test_a_healthy_vehicle_seldom_waits_for_its_pose():
     fleet, waits = VirtualFleet(open_source("underfold", robots=8, seed=1), feed_s=1 / HZ), []
     for turn in range(20 * HZ, 50 * HZ):

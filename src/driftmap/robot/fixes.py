@@ -7,9 +7,17 @@ import numpy as np
 
 from driftmap.engines.base import Engine
 from driftmap.model.arrays import Floats
-from driftmap.model.beliefs import Estimates, Provenance, UnanswerableError
+from driftmap.model.beliefs import (
+    MINE_FRAME,
+    Estimates,
+    ProtectedJoint,
+    Provenance,
+    UnanswerableError,
+    position_weights,
+)
 
 _NEAR_TAGS, _NEAR_M = 32, 200.0
+_CHECKED_M = 1.0  # Of a protection level. Surveys every 500 m give up to a third of that.
 
 
 class Place(NamedTuple):
@@ -30,6 +38,7 @@ class Fix(NamedTuple):
     near: dict[int, Place]  # The nearest tags that are in the pose's frame, and in one place only.
     rejected: frozenset[int]  # The seqs of the robot's own rejected measurements.
     is_torn: bool  # Whether the other side of a conflict would move the pose, or those tags.
+    is_checked: bool  # Whether no one false prior, survey or step could have put the pose far off unnoticed.
 
 
 def fix_of(engine: Engine, robot: int, pose: int | None, seq: int, handover: int) -> Fix:
@@ -40,7 +49,17 @@ def fix_of(engine: Engine, robot: int, pose: int | None, seq: int, handover: int
     rejected = frozenset(evidence.rejected[evidence.rejected[:, 0] == robot, 1].tolist())
     provenance, feels = engine.provenance(), getattr(engine, "feels_conflicts", None)
     is_torn = bool(provenance.conflicts) and (not feels or pose is None or feels(pose, [*near]))
-    return Fix(seq, handover, estimate, provenance, frozenset(tags.ids.tolist()), near, rejected, is_torn)
+    is_checked = bool(near) and not is_torn and _is_checked(engine, estimate)
+    mapped = frozenset(tags.ids.tolist())
+    return Fix(seq, handover, estimate, provenance, mapped, near, rejected, is_torn, is_checked)
+
+
+def _is_checked(engine: Engine, pose: Estimates) -> bool:
+    joint = engine.joint([], pose.ids.tolist(), None) if pose.frames == [MINE_FRAME] else None
+    if not isinstance(joint, ProtectedJoint):
+        return False
+    dim = 2 if len(joint.covariance) == 3 else 3
+    return bool(joint.levels_m(position_weights(dim, 0, 1))[0] < _CHECKED_M)
 
 
 def _near(engine: Engine, pose: Estimates, tags: Estimates) -> dict[int, Place]:

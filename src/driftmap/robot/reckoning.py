@@ -1,7 +1,7 @@
 """The newest pose without a solve, where that is known to be safe: the last fix, carried on by odometry.
 
 That is an estimate from a part of what the robot holds, so it is right only while the rest agrees with it.
-`Track.follow` lists the measurements that leave a fix standing, and `Reckoner.hear` the radio's news. After
+`Track.follow` lists the measurements that leave a fix standing, and `unweighed` the radio's news. After
 anything else there is no quick pose until the next fix.
 """
 
@@ -25,6 +25,7 @@ from driftmap.robot.admission import Admitted
 from driftmap.robot.fixes import Fix
 from driftmap.robot.log import Log
 from driftmap.robot.track import NeedsSolve, Track
+from driftmap.robot.unweighed import Unweighed
 
 _RECENT = 256  # Measurements that are kept at hand, which is a few seconds' worth.
 _EARLIER = 512  # Those before a fix, whose poses a late sighting or a keyframe's step may name.
@@ -53,7 +54,7 @@ class Reckoner:
         self._followed = -1  # The last seq that is in the fix or the track.
         self._asked = -1  # The last seq as of which a pose was asked for.
         self._handovers = 0
-        self._first_informed = 0  # The first hand-over that takes all the news so far to the engine.
+        self.unweighed = Unweighed()
 
     def hand_over(self) -> int:
         """Numbers the next inbox."""
@@ -61,23 +62,27 @@ class Reckoner:
         return self._handovers
 
     def hear(self, change: Change, sums: Sequence[SumNews], published: Collection[Record]) -> None:
-        """All news may overturn a fix, except states, and what the robot has just `published` of its log."""
-        if self._first_informed > self._handovers:
+        """States are no news, nor is what the robot has just `published` of its log."""
+        if self._asked < 0 or self.unweighed.first_informed > self._handovers:
+            self.expire()
             return
         said = (record for record in change.added if record.topic != STATE_TOPIC)
+        news = [record for record in said if record not in published or _has_closure(record)]
         # A record that is itself outdated when it comes may still remove an older one.
         lapsed = {(x.owner, x.topic) for x in change.removed} - {(x.owner, x.topic) for x in change.added}
-        if sums or lapsed or any(record not in published or _has_closure(record) for record in said):
-            self.expire()
+        if sums or lapsed or news:
+            self.unweighed.add(
+                self._handovers + 1, [*news, *(x for x in change.removed if x.topic != STATE_TOPIC)]
+            )
 
     def expire(self) -> None:
         """Only a fix from a later hand-over will do."""
-        self._first_informed = self._handovers + 1
+        self.unweighed.first_informed = self._handovers + 1
 
     def fix(self, fix: Fix) -> Reckoned:
         """Goes on from that fix. Returns its own pose, which is right for whoever had asked before."""
         self._fix, self._track, self._followed = fix, None, fix.seq
-        return Reckoned(fix.estimate, fix.provenance, unsolved_news=fix.handover < self._first_informed)
+        return Reckoned(fix.estimate, fix.provenance, unsolved_news=self.unweighed.has_any_for(fix))
 
     def at(self, seq: int, latest: Provenance) -> Reckoned | None:
         """The newest pose as of that `seq`, which never goes back. None if that takes a new fix.
@@ -89,17 +94,20 @@ class Reckoner:
 
     def _reckoned(self, seq: int, latest: Provenance) -> Reckoned | None:
         fix = self._fix
-        if fix is None or fix.handover < self._first_informed or not _covers_alike(fix.provenance, latest):
+        if fix is None or self.unweighed.may_overturn(fix, self._admitted.robot):
             return None
+        if not _covers_alike(fix.provenance, latest):
+            return None
+        has_news = self.unweighed.has_any_for(fix)
         try:
             if seq > self._followed:
                 self._follow(fix, seq)
             if (track := self._track) and track.pose != fix.estimate.ids[0]:
-                return Reckoned(track.estimate(), fix.provenance, track.reckoned_s)
+                return Reckoned(track.estimate(), fix.provenance, track.reckoned_s, has_news)
         except (NeedsSolve, np.linalg.LinAlgError):
             self._fix = None
             return None
-        return Reckoned(fix.estimate, fix.provenance)
+        return Reckoned(fix.estimate, fix.provenance, unsolved_news=has_news)
 
     def _follow(self, fix: Fix, seq: int) -> None:
         if seq > self._followed + _MOST_UNREAD:
