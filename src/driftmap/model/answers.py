@@ -93,7 +93,7 @@ class PoseJson(Heading, kw_only=True):
     mean: list[float]
     covariance: list[list[float]]
     reckoned_s: float = 0.0
-    unsolved_news: bool = False  # Whether more news came while the call waited for its solve.
+    unsolved_news: bool = False  # Whether the robot holds news from its peers that this pose lacks.
 
 
 class LastPoseJson(msgspec.Struct, gc=False):
@@ -289,12 +289,16 @@ def nearby_from_json(items: Sequence[NearbyEstimateJson]) -> Estimates:
     return replace(estimates_from_json(items), protection_m=levels_m)
 
 
+def _dumped(numbers: np.ndarray) -> bytes:
+    return orjson.dumps(np.ascontiguousarray(numbers), option=orjson.OPT_SERIALIZE_NUMPY)
+
+
 def evidence_to_json(evidence: Evidence) -> EvidenceJson:
     """Only to be encoded. A fleet rejects 150,000 measurements in a shift, which as lists would be 25 MB."""
-    slices = np.array_split(np.ascontiguousarray(evidence.rejected), len(evidence.rejected) // _SLICE + 1)
-    texts = (orjson.dumps(pairs, option=orjson.OPT_SERIALIZE_NUMPY)[1:-1] for pairs in slices)
+    slices = np.array_split(evidence.rejected, len(evidence.rejected) // _SLICE + 1)
+    texts = (_dumped(pairs)[1:-1] for pairs in slices)
     rejected: Any = msgspec.Raw(b"[%b]" % b",".join(texts))
-    included = {int(robot): ranges.tolist() for robot, ranges in sorted(evidence.included.items())}
+    included: Any = {int(x): msgspec.Raw(_dumped(ranges)) for x, ranges in sorted(evidence.included.items())}
     rows, tracks = evidence.anonymous[:, :4].tolist(), evidence.anonymous[:, 4].tolist()
     shared = tracks * (len({*tracks}) < len(tracks))
     return EvidenceJson(
