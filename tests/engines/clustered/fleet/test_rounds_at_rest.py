@@ -1,6 +1,11 @@
 import pytest
+from msgspec.structs import replace
 
+from driftmap.engines.clustered.closures.expected import PATIENCE_S
+from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.path import pins
+from driftmap.engines.clustered.wire.topics import subject_of
+from tests.engines.clustered.closures.bench import convoy
 from tests.engines.clustered.fleet.table import Table, demo
 
 
@@ -27,3 +32,33 @@ def test_nor_for_every_query_meanwhile(remade):
         table.run_for(0.25)
         table.snapshot(0)
     assert len(remade) < 1.5 * table.rest().total("pins")
+
+
+def with_a_late_term_beside_a_pin():
+    """Robot 0 has a pin at pose 300. Robot 1's closure names the next pose, and the answers are lost."""
+    logs = convoy(2, 600, [(0, 300, 2, 300), (1, 310, 0, 301)])
+    logs = {robot: [replace(m, t=0.0) for m in log] for robot, log in logs.items()}
+    logs[0][-1], late = replace(logs[0][-1], trusted=True), logs[1].pop()
+    table = Table(logs).rest()
+    table.loses = lambda letter: (letter.sender, letter.recipient) == (0, 1)
+    table.give(1, [late])
+    return table
+
+
+def test_a_robot_is_not_done_while_a_term_is_expected_that_will_change_its_conditionals():
+    table = with_a_late_term_beside_a_pin()
+    before = len(table.records)
+    table.run_for(4.0)
+    assert table.status(1).engine["closures_working"] and not table.engine(0).progress().is_done
+    table.loses = lambda letter: False
+    table.rest().assert_exact()
+    own = [subject_of(x.topic) for x in table.records[before:] if x.owner == 0]
+    assert own == [Subject.STATE, Subject.CONDITIONAL, Subject.STATE]
+
+
+def test_nor_does_it_wait_for_long():
+    table = with_a_late_term_beside_a_pin()
+    table.run_for(4.0)
+    table.slow_down(1, 60.0)
+    table.run_for(PATIENCE_S)
+    assert table.status(1).engine["closures_working"] and table.engine(0).progress().is_done
