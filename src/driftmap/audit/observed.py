@@ -3,7 +3,7 @@
 Times are seconds of the shift, on the fleet's clock (real or virtual).
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
@@ -125,9 +125,16 @@ class Stop:
     resumed_s: float
     in_settling: bool  # The settling had begun before it, so the robots have had more time than is counted.
 
-    def __str__(self) -> str:
-        when = "while the fleet settled" if self.in_settling else "during the shift"
-        return f"machine {self.machine} was stopped {when}, and resumed at {self.resumed_s:,.0f} s"
+
+def stops_told(stops: Iterable[Stop]) -> Iterator[str]:
+    """Machines that resumed in the same second are named together."""
+    together: dict[tuple[int, bool], list[str]] = {}
+    for stop in sorted(stops, key=lambda stop: (round(stop.resumed_s), stop.machine)):
+        together.setdefault((round(stop.resumed_s), stop.in_settling), []).append(str(stop.machine))
+    for (resumed_s, in_settling), machines in together.items():
+        who = f"machines {', '.join(machines)} were" if machines[1:] else f"machine {machines[0]} was"
+        when = "while the fleet settled" if in_settling else "during the shift"
+        yield f"{who} stopped {when}, and resumed at {resumed_s:,} s"
 
 
 @dataclass
@@ -177,4 +184,4 @@ class Observations:
     def untimed(self) -> str:
         """Why the settling can't be timed, if so."""
         late = f"no robot was asked in its first {self.unwatched_s:,.0f} s" * (self.unwatched_s > _GLANCE_S)
-        return next((str(stop) for stop in self.stops if stop.in_settling), late)
+        return next(stops_told(stop for stop in self.stops if stop.in_settling), late)

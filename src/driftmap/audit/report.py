@@ -17,7 +17,7 @@ from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch, false_cl
 from driftmap.audit.evidence import digest_of, remembering
 from driftmap.audit.floor import state_floor_s
 from driftmap.audit.network import History
-from driftmap.audit.observed import Answer, Observations, Query, Stop
+from driftmap.audit.observed import Answer, Observations, Query, Stop, stops_told
 from driftmap.audit.promises import SETTLE_LIMIT_S, CutOffJudge, Verdict
 from driftmap.audit.streamed.abstract import Abstract
 from driftmap.audit.streamed.desks import Desks
@@ -174,7 +174,7 @@ class _Findings:
             checked=all(verdict.held is not None for verdict in verdicts),
             promises=verdicts,
             failures=failures,
-            notes=[*run.notes, *map(str, run.stops), *([] if self._is_complete else [UNFINISHED])],
+            notes=[*run.notes, *stops_told(run.stops), *([] if self._is_complete else [UNFINISHED])],
             robots=len(run.acknowledged),
             down=figures.Down.among(run, result),
             measurements=int(sum(last + 1 for last in run.acknowledged.values())),

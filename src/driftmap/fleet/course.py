@@ -381,7 +381,7 @@ class Course:
             self._show_waiting()
             return
         duration_s, lag_s = self._machine.end_s, self._feeding.lag_s
-        fed_t = min(max(self._clock.now_s - lag_s, 0.0), duration_s)
+        fed_t = min(max(self._clock.now_s - (0.0 if self._roll.is_steered else lag_s), 0.0), duration_s)
         detail = f"{fed_t:.0f} of {duration_s:.0f} s"
         speed, slow_t = self._clock.pace.speed_at(self._clock.now_s), self._roll.pace.slow_t
         if self._roll.is_steered:

@@ -15,6 +15,7 @@ from driftmap.system.files import require_utf8_name
 from driftmap.world.grid import Grid
 
 ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at 70 measurements a second.
+ROBOTS_PER_FAST_SHARD = 20  # Under `--speed max`, if there are several anyway. One shares a channel exactly.
 MAX_SHARDS = 15
 SMALL_ROBOTS, SMALL_ROBOT_S = 30, 600  # The second is robots times seconds.
 
@@ -89,7 +90,7 @@ class Layout:
 
     def __init__(self, plan: Plan, robots: Sequence[int]) -> None:
         self.hosts = plan.hosts
-        self._base_port = plan.base_port
+        self._base_port, self._is_fast = plan.base_port, plan.speed == "max"
         self.robots_on = _split(sorted(robots), len(plan.hosts))
         self.machine_of = {robot: index for index, own in enumerate(self.robots_on) for robot in own}
         if len(robots) < len(plan.hosts):
@@ -105,7 +106,8 @@ class Layout:
 
     def shards_on(self, index: int) -> list[list[int]]:
         own = self.robots_on[index]
-        return _split(own, min(math.ceil(len(own) / ROBOTS_PER_SHARD), MAX_SHARDS))
+        size = ROBOTS_PER_FAST_SHARD if self._is_fast and len(own) > ROBOTS_PER_SHARD else ROBOTS_PER_SHARD
+        return _split(own, min(math.ceil(len(own) / size), MAX_SHARDS))
 
     @property
     def control_port(self) -> int:

@@ -29,7 +29,10 @@ class _Manifest(msgspec.Struct):
 def write_report_page(folder: RunFolder, report: Report, source: Source) -> None:
     """Draws the answers that the run saved in `folder`."""
     section, data = map_section(folder, report.settling.groups, source)
-    absent = [robot for robot in sorted(source.robots) if not folder.answer(robot).exists()]
+    judged = {
+        robot for batch in report.batches for robot in batch.robots
+    }  # Large answers are not copied here.
+    absent = [robot for robot in sorted({*source.robots} - judged) if not folder.answer(robot).exists()]
     body = f"""<main class="report">
 {_heading(report, absent)}
 <h2>Promises</h2>{_promises(report)}

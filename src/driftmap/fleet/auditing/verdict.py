@@ -277,7 +277,9 @@ def _fed_unseen(source: Source, records: Iterable[MachineRecord]) -> dict[int, i
 
 def _summed(series: Sequence[list[tuple[float, int]]]) -> list[tuple[float, int]]:
     """The machines' running totals, added up at the times of the longest."""
-    times_s = [at_s for at_s, _ in max(series, key=len, default=[])]
+    times_s = sorted(
+        {at_s for at_s, _ in max(series, key=len, default=[])}
+    )  # The clock may have stood still.
     totals = np.sum(
         [np.interp(times_s, rows[:, 0], rows[:, 1], left=0) for rows in map(np.array, series)], axis=0
     )
