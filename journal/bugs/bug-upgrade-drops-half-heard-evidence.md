@@ -35,7 +35,9 @@ The first is no fault of the upgrade: any robot could delete relics so in the mi
 So a review whose choice has rough pins also keeps what the choice without them takes. Keeping only what the review's *first* choice had used mended two of the three, as the exact choice draws on other relics again.
 That costs a second choice in a review, only while an owner has rough pins.
 
+Of 51 fresh folders, two then lost three steps. The upgrade had looked for waiting lives only in the choice with rough pins, which the belief refused. It now looks in the one without them too, and all 51 open whole.
+
 In the other seven the answer is right about the evidence that it states, every record stays on the disk, and all is used when the owner is heard again.
 To follow 0.5.0 there would take its guard, which has left a tag 60 mm off while the robot said "settled".
 
-**Test.** `tests/engines/clustered/release_0_5/test_half_heard.py`, on the first two folders and one of the three.
+**Test.** `tests/engines/clustered/release_0_5/test_half_heard.py`, on the first two folders and one for each later fix.

@@ -1,6 +1,6 @@
 """Folders of release 0.5.0 whose robot was killed when it had heard only part of a peer's change.
 
-The first two are of three vehicles and a relay in 3D. The third is of a listener beside two vehicles that
+The first two are of three vehicles and a relay in 3D. The rest are of a listener beside two vehicles that
 post their sightings late. `answer.json` has what that release then used, alone.
 """
 
@@ -18,9 +18,9 @@ from tests.engines.clustered.release_0_5.stored import packed_folders
 NEWCOMER = 19
 
 
-@pytest.mark.parametrize("name", ["half_heard_path", "half_heard_closures", "half_heard_rough_pins"])
+@pytest.mark.parametrize("name", ["path", "closures", "rough_pins", "steps"])
 def test_it_uses_all_that_it_did_at_every_start_and_so_does_a_newcomer(tmp_path, name):
-    with tarfile.open(packed_folders(name)) as packed:
+    with tarfile.open(packed_folders(f"half_heard_{name}")) as packed:
         packed.extractall(tmp_path, filter="data")
     before = json.loads((tmp_path / "answer.json").read_bytes())
     robot, used = before["robot"], before["evidence"]["included"]
