@@ -14,6 +14,7 @@ A search that always fails finds nothing, since nobody reads its failures.
 | 42111 | The same robot left out its first measurement, 1.2 s after a start | It had the first drive's sums and no word of their life yet. No client gets that answer, since queries wait | That robot's spot check waits as a query would, and is then made in full | to drop the check |
 | 7506 | Closures left the map | They had been read against the second drive, and the first [can't give their poses](limits.md) | Those of a stranger to the first drive, to pose ids that the second has, may leave a robot that counts an outcast | all closures to that id |
 | 41020 | A robot lost 218 measurements of robot 0 | They were the second drive's. It was on standby for five measurements of the backup, past the time at which the judge began to read every answer by the first log | For 30 s after the rename, an unsettled answer that has none of the new id, and is right by the second log, is not owed later | a later end of the mix-up for all |
+| 44039 | A robot put robot 0 far outside its error bars | It had eight measurements of the second drive, which move no tag. So its map passed by the first log, and the judge never tried the second for the pose | A log by which anything is wrong ends the search only if no other passes whole | to judge the map by one log and the pose by the other |
 | 31139 of `used-ids` | A settled robot lacked a closure to an id in reach | It meant the other vehicle, which had been renamed and had died | Both the named and the meant vehicle must be in reach | any closure in `left_out` |
 | 33107 and 33112 of `used-ids` | A closure went to the wrong vehicle | The two had left one dock, and their poses of that id were 0.14 and 0.2 m apart. The manual gives a closure that fits both to the one that kept the id | It may, if it fits that vehicle's true pose by its own noise alone, at one in 100,000 | any closure that the belief could not refute |
 
