@@ -46,8 +46,27 @@ On new ground at 1.2 m/s, such a robot floods about 0.6 MB an hour in the plane,
 
 ## Left open
 
-- In space, with tags 10% too small, the worst seed is 13 mm and 1.8 mrad off, where it was 64 mm with plain raw path. Its surveys are nearly in line, and the tunnel buckles out of its plane.
+- In space, with tags 10% too small, the worst seed is 13 mm and 1.8 mrad off, where it was 64 mm with plain raw path. The other two are within 0.8 mm. See below.
 - With steps of 20 cm and an error of 6%, no pass is ever summed. An older test refuses those pieces, as it did before.
 - A scale that wheels and camera share shows in no log, so that path is summed as before.
+
+### The 13 mm
+
+That seed's surveys are nearly in line, and the batch solution buckles by 2 m out of the tunnel's plane, with its surveys 100 to 210 sigma off. The robots miss 0.6% of that bulge. Their pieces have about ten steps, and the median one is strained by 25 sigma.
+
+| tried on that seed | mm | raw records |
+| --- | --- | --- |
+| as it is | 12.8 | 194 |
+| a long piece's trial stricter by the square, or by the cube | 12.4 | 214 |
+| and a short piece's stricter too | 12.4 | 214 |
+| six more bits in each root | 12.8 | 195 |
+| each piece expanded at a shape that is 35% of the way to the wheels' lengths | 15.0 | 214 |
+| trials 25 and 125 times as strict, for long and short pieces | not finished after five times the CPU | |
+
+So it is not rounding, and shorter pieces hardly help. No shape suits every piece either, since the strain is mostly sideways, and differs from tag to tag. We take the error to be the fourth order of range and bearing in a piece's Cartesian
+coordinates, which doesn't fall with its length. That was not shown. Two designs would remove it, and neither is built:
+
+- The owner expands a piece again at the shape that its belief gives it, if that is far from the first. `expanded_at` can do so, but each change floods, and moves the belief again.
+- Each holder restates a short piece's third order over its tags' ranges and bearings. That changes no format, but would be worse for a camera that gives positions.
 
 **Tests.** `test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution` and `test_its_path_is_summed_once_earlier_passes_hold_the_ground`.
