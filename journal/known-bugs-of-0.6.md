@@ -79,6 +79,6 @@ These also fail in 0.6.0, or were not tried there.
 ## What went wrong in landing them
 
 Each fix passed the tests near it, and together they broke about 25 others, which only the whole suite showed. It takes 350 minutes of CPU, and needed 50 minutes on cores that were shared. Three changes were undone for it, one of them in part
-(`levels-that-feel-forces.patch`, `more-barely-seen-tags.patch` and [a gate by the whole fit](nudged-tags.md)). Any change to verdicts, calibration or what is summed should run all of `tests/engines/clustered/fleet` before it lands.
+([levels that feel forces](bugs/bug-level-a-little-low.md), `more-barely-seen-tags.patch` and [a gate by the whole fit](nudged-tags.md)). Any change to verdicts, calibration or what is summed should run all of `tests/engines/clustered/fleet` before it lands.
 
 The second readers found three judges that had been eased by accident, and refused one more on purpose. Each of the four looked narrow to its author.

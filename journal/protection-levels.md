@@ -88,7 +88,7 @@ In space that rule kept sound path raw. Pieces with bends of 1.1e-5 and 4.4e-5 g
 So in space a bend under 1e-4 is now left alone. That figure only lies between those cases and the 5.4e-4 of 9102761, whose new tree is refused too (1.2, for 0.7): that seed passes because its piece stays raw.
 Choosing the tree by `is_faithful`'s own measure would mend the kind, and has not been tried.
 
-Seed 80130 is still open, at 5.5 mm where 5.0 is allowed. A closure's stiffness would need the gains of the peer's pose, which no robot but that peer has.
+Seed 80130 was left open, at 5.5 mm where 5.0 is allowed, and [has since been mended](bugs/bug-level-a-little-low.md). A closure's stiffness would need the gains of the peer's pose, which no robot but that peer has.
 Seed 9930011 seems to be of that kind, and errs on the unsafe side: 1.8 mm, where the batch has 3.9. Two closures are forces within four steps of its pose, and only one prior's move is far off.
 It passes with the old trees, and I have not shown that this is by timing alone.
 

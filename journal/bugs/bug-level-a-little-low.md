@@ -1,11 +1,5 @@
 # A small `protection_m` was a little too low, or too high
 
-**Open in part.** The whole fix below is `../levels-that-feel-forces.patch`, against the commit that undid it. It broke three frozen schedules, all in queries that are in the frame of one of the robot's own poses:
-7730027 got 1.6 mm for the batch's 0.11, 13001064 got 0.05 mm for 0.16, and 6165 got 1.09 for 1.20. Why was not traced. That frame's origin is the place to look first. With no fix at all, quick schedule 2 got 0.24 mm for 0.39.
-
-So a cautious part of it is in the code. The estimate may only raise a level, and by at most 0.8 mm. That bound was chosen knowing both the worst shortfall that was seen, 0.6 mm, and the audit's slack of 1 mm.
-It uses only the robot's own closures, so asks are unchanged. All four schedules pass, and so does the level of 6.83 mm. A level that is too high stays so, and a peer's closure still counts for nothing. The 60 drawn pairs were not run again.
-
 **Found** by the fault search, once a level could be only 0.1 mm under the audit's.
 
 **How it showed.** A nearby tag had a level of 6.83 mm where the batch has 7.34, and in schedule 80130 one had 5.7 for 2.7.
@@ -19,13 +13,34 @@ But a closure that is a force has no stiffness in the belief, so the level knew 
 | promote each closure that could pass on 0.3 mm | It mends both cases. But it promoted about 860 more closures in the main job, which stay raw for good, and broke 15 tests |
 | add a bound, for any closure near a peer's prior | Not built. A bound can't mend a level that is too high. And a pose may be near a prior in metres but far from it in steps, where by estimate the bound is 1.5 mm and the truth nil |
 | the gap from the peer's pin, and from a rigid fit of the tags | None of 220 drawn pairs was off. But 80130 has dozens of closures, and gave 15 mm for 4.9. We take it that a fault bends the tags, which a rigid fit mistakes for a gap |
-| **the gap from the pins' strains alone, by their own conditionals** | The patch. None of the 60 is off, and 80130 passes |
+| **the gap from the pins' strains alone, by their own conditionals** | Chosen. None of the 60 is off, and 80130 passes |
 
-**Fix.** `answers/stiffening.py` states each nearby closure's gap, and `gaussian/protection.py` takes off what its stiffness would. It is a signed estimate, inside the margin of 1.2 that the level already had.
+**Fix.** `answers/stiffening.py` states each nearby closure's gap, and `gaussian/protection.py` takes off what its stiffness would. It is a signed estimate.
 The peer's pose is taken to follow its nearest pin as a pose on this robot's path would, over as many steps. For that both ends must know both poses' ids. So an ask now has its owner's, and the other end keeps it in a field that was unused there.
 
 **Cost.** One more number in an ask, and nothing more on disk. Among eight robots, 6% of `nearby` queries have such a closure, and the median query took 21 ms where it had taken 19. No step or solve pays.
 
-**Left.** Of 32 pairs with 15 or 40 closures beside both priors, one still has a level of 0.69 mm for 0.88. An end that an earlier release stored, or that came back after lost notes, lacks the owner's pose, and counts as before.
+## The estimate was undone once
 
-**Tests.** `test_a_closure_beside_a_peers_prior_counts`, `test_such_a_level_is_one_to_one_and_a_half` and `test_a_small_protection`.
+It broke three frozen schedules: 7730027 got 1.6 mm for the batch's 0.11, 13001064 got 0.05 mm for 0.16, and 6165 got 1.09 for 1.20. So for a while it could only raise a level, by at most 0.8 mm, and only by the robot's own closures.
+That left levels too high (22 mm for 13 in schedule 27001057) and too low (0.38 for 0.51 in 31038 of `used-ids`, and 2.65 for 3.02 in 9930011).
+
+We had guessed that the frame's origin was at fault. Setting each level with and without the estimate beside the batch's showed two other things.
+
+1. The poses' noise included what covers their calibration, which the batch doesn't have. With biased wheels, that passed a peer's fault on to the whole path. That was 7730027, and the estimate now takes the bare noise.
+2. The rest is the guess at the peer's path. In each case that was off, the true effect was up to a half more than the estimated one.
+
+So the level is now the larger of those at 0.75 and 1.5 times the estimate. A level is convex in that share, so this bounds every share between. The limit of 0.8 mm is gone.
+
+| 5,449 levels in 9 known and 21 further fresh schedules, of which 2,112 are beside closures | outside the audit's limits |
+| --- | --- |
+| no estimate | 13 |
+| the estimate as it is | 2 |
+| **the larger at 0.75 and 1.5 times it** | 0. The lowest is 0.03 mm under the batch's, and the highest 0.28 mm over 1.5 times it |
+
+Those shares were chosen from the known schedules. A half in place of 0.75 passed 38 schedules, and then left 80130 at 5.7 mm for 3.0. With 1.25 in place of 1.5, two schedules would be at the lower limit.
+So a level that is all from closures is 1.8 times the batch's. Such levels have been under a millimetre, which the audit allows, and that errs on the safe side.
+
+**Left.** It is still an estimate. An exact level needs the gains of the peer's pose on the peer's pins, which only that peer has. An end that an earlier release stored, or that came back after lost notes, lacks the owner's pose, and counts for nothing.
+
+**Tests.** `test_a_closure_beside_a_peers_prior_counts`, `test_such_a_level_is_one_to_one_and_a_half`, `test_closures_that_hold_a_pose` and `test_a_protection_level_allows_for_closures`.

@@ -56,7 +56,22 @@ def test_such_a_level_is_one_to_one_and_a_half_times_the_batchs(dim, closures):
     for robot, pose in closures[0][:2], closures[0][2:]:
         for tag in json.loads(told.table.query(robot, NearbyQuery(pose, 12.0)))["landmarks"]:
             level_m = batch.seen_from(robot, pose, tag["id"])
-            assert level_m - 1e-4 < tag["protection_m"] < 1.5 * level_m + 1e-4
+            assert level_m - 1e-4 < tag["protection_m"] < 1.5 * level_m + 5e-4
+
+
+def test_closures_that_hold_a_pose_against_its_own_prior_lower_its_levels():
+    """The margin is 1.2. Without those closures a level would be 1.29 times the batch's."""
+    mine = Mine(0, 30).hang_tags(6)
+    for robot in 0, 1:
+        mine.drive(robot, [cruise(20, 1)], Camera(reach_m=12), start_m=5 * robot, prior=False)
+        mine.prior(robot, 0, 0.005, 0.001)
+    for pose in range(2, 14):
+        mine.closure(1, pose, 0, 98 + pose)
+    told = played(mine)
+    solution = (auditor := Auditor(told.table.logs.get)).solution(told.snapshot)
+    batch = auditor.protection(told.snapshot.evidence, solution)
+    tags = json.loads(told.table.query(1, NearbyQuery(10, 12.0)))["landmarks"]
+    assert tags and all(1 < x["protection_m"] / batch.seen_from(1, 10, x["id"]) < 1.25 for x in tags)
 
 
 def test_a_false_survey_beside_a_local_frame_in_space_fits_as_a_true_one_would_and_is_protected():

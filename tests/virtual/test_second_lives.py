@@ -6,7 +6,6 @@ from driftmap.engines.clustered.sums import delivery, keeping
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.virtual.aims import second_lives
 from driftmap.virtual.trial import case_for
-from tests.open_bugs import open_violation
 from tests.virtual.test_search import cases_in, require_no_violation
 
 CASES = {case.world.seed: case for case in cases_in("found_cases.json", "second_lives.json")}
@@ -107,11 +106,17 @@ def test_a_first_lifes_closures_outlast_their_sum(monkeypatch):
     assert not annulled  # The sum is sound, though the term that is subtracted has tags with two tracks.
 
 
-BESIDE_A_CLOSURE = open_violation(
-    "protection", r"robot \d gives .* a protection_m of 0\.00", "a closure's term has no stiffness"
-)
-
-
-@pytest.mark.parametrize("seed", [pytest.param(80130, marks=BESIDE_A_CLOSURE), 82100])
+@pytest.mark.parametrize("seed", [80130, 82100])
 def test_a_small_protection_in_a_nearby_query_is_not_overstated(seed):
     require_no_violation(second_lives(seed))
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(27001057, id="they lower it"),
+        pytest.param(9930011, id="they raise it", marks=pytest.mark.long),
+    ],
+)
+def test_a_protection_level_allows_for_closures_that_are_forces(seed):
+    require_no_violation(case_for(seed))

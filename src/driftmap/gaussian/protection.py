@@ -9,7 +9,7 @@ share of that fault's χ², however sharp the claim, whereas no bound on r itsel
 
 A closure that is a force is not in Σ. With h its gap and Λ its stiffness, it takes from the move of any
 coordinates z the part Cov(z, h) · (Λ⁻¹ + Cov(h, h))⁻¹ · δh. That rests on a guess at the peer's path,
-so it may raise a level by a little, and never lowers one.
+so the level is the largest that it gives if it is somewhat too small or too large.
 """
 
 from collections.abc import Callable
@@ -28,7 +28,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 # The batch's level differs either way, by what is guessed of peers' paths and by rounding in the sums.
 MARGIN = 1.2
-_MOST_RAISED_M = 8e-4  # By closures that are forces. They have been seen to pass on 0.6 mm.
+_GUESSED = 0.75, 1.5  # The true part of closures that are forces, over its estimate.
 _GROSS_M, _GROSS_RAD = 1e3, 1.0
 _LEAST_REDUNDANCY = 1e-14  # All that is left of 1 − P in double precision.
 _AMPLE_REDUNDANCY = 1e-3  # With more, a gross fault passes only because the claim says next to nothing.
@@ -82,11 +82,10 @@ class Protection:
             rows = csr_array((weights := positions.reshape(-1, len(slope))) @ slope)
             shape = rows.shape[0], self._jacobian.shape[1]
             rows = csr_array((rows.data, slots[rows.indices], rows.indptr), shape=shape)
-            plain_m = levels_of(rows, positions)
             if not closures:
-                return plain_m
-            held_m = levels_of(self._held_by(*closures, rows, weights), positions)
-            return np.clip(held_m, plain_m, plain_m + _MOST_RAISED_M)
+                return levels_of(rows, positions)
+            held = self._held_by(*closures, rows, weights)
+            return np.maximum(*(levels_of(rows - share * held, positions) for share in _GUESSED))
 
         def levels_of(rows: csr_array, positions: Floats) -> Floats:
             forces, is_unchecked = self._faults
@@ -102,7 +101,7 @@ class Protection:
         across = self._sigma.between(rows, strains) @ by_pins.T + weights @ gaps.across
         spread = by_pins @ self._sigma.between(strains, strains) @ by_pins.T + gaps.noise
         forces = regular.solve(np.eye(len(spread)) + gaps.stiffness @ spread, gaps.stiffness @ by_pins)
-        return rows - csr_array(across @ forces) @ strains
+        return csr_array(across @ forces) @ strains
 
     @cached_property
     def _faults(self) -> _Faults:

@@ -25,7 +25,7 @@ _REACH = 60  # Steps, beyond which a pose among tags hardly follows another.
 _MOST_SPRINGS = 48
 _IN_VIEW_M = 50.0  # A pin that is further off is not beside the peer's pose, whatever their ids.
 
-# For landmarks and poses: the frame and the means, and their covariance and slopes for some keys.
+# For landmarks and poses: the frame, the means, their noise given some keys, and their slopes for those.
 FirstOrder = Callable[
     [Sequence[int], Sequence[int]], tuple[PoseKey, Floats, Floats, Floats, list[Key], Floats]
 ]
@@ -51,7 +51,7 @@ class Stiffening:
             return None
         means, first = means[len(poses) :], len(slopes) - len(ends) * group.dof
         axes = block_diag(*group.along_frame_axes(means))
-        noise = (covariance - slopes @ belief.covariance(keys, frame) @ slopes.T)[:, first:] @ axes
+        noise = covariance[:, first:] @ axes
         own_noise = axes.T @ noise[first:]
         sizes = [group.dof if isinstance(key, tuple) else group.dim for key in keys]
         by_key = zip(keys, np.hsplit(-axes.T @ slopes[first:], np.cumsum(sizes)[:-1]), strict=True)
