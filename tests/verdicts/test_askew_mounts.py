@@ -160,6 +160,20 @@ def test_priors_that_differ_by_a_roll_alone_are_kept_and_put_every_roll_in_doubt
     assert not told.lost()
 
 
+@pytest.mark.parametrize(
+    ("seed", "surveyed"),
+    [(12, [1]), (13, [1, 3]), (14, [1, 2])],
+    ids=["all are strained", "the prior fails", "a survey fails"],
+)
+def test_so_does_a_roll_that_only_surveys_show(seed, surveyed):
+    mine = Mine(seed, 24, dim=3, bend=0, grade=0).hang_tags(4)
+    mine.drive(0, [go(24, 2)], Camera(every=2, askew_rad=degrees(3, 0, 0)), hz=10)
+    for tag in surveyed:
+        mine.survey(tag)
+    require_covered(told := played(mine))
+    assert not told.lost()
+
+
 def test_a_turn_shows_a_roll():
     mine = Mine(4, 20, dim=3, bend=0, grade=0).hang_tags(4)
     mine.drive(0, there_and_back(20, 2), Camera(every=2, askew_rad=degrees(3, 0, 0)), hz=10)

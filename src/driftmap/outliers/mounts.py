@@ -18,6 +18,7 @@ from driftmap.gaussian.calibration import MOUNT, Mount, likely_errors
 from driftmap.gaussian.factor import NO_ROBOT, Claim, Kind
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, owners
+from driftmap.gaussian.solution import Solution
 from driftmap.geometry.group import wrapped
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -211,3 +212,23 @@ class Mounts:
             at = problem.numbers.coordinate_start[1:][problem.has_up, None] + np.arange(-3, 0)
             offsets[at] = ups - group.from_local(frames[problem.has_up], ups)
         return offsets * is_turned[self._claim_of]
+
+
+def roll_by_priors(solution: Solution, robot: int | None, moves: Floats, noise: float) -> float:
+    """The χ² that a roll of that robot's poses against its priors in use would explain.
+
+    The sigmas are `noise` times the stated, and the known errors have moved the solution by so many `moves`.
+    """
+    problem, ends = solution.problem, solution.problem.pose_ends
+    ends = ends[(solution.inside & (problem.anchor == 0))[problem.end_claim[ends]]]
+    ends = ends[np.array([problem.keys.poses[x][0] == robot for x in problem.end_node[ends].tolist()], bool)]
+    if not len(ends):
+        return 0.0
+    jacobian, residual = solution.whitened(problem.end_claim[ends])
+    slopes = jacobian[:, np.unique(problem.end_node[ends]) * problem.group.dof + problem.group.dim].sum(
+        axis=1
+    )
+    loads = jacobian.T @ slopes
+    information = slopes @ slopes - loads @ solution.sigma.times(loads[:, None])[:, 0]
+    likely = likely_errors(problem.group)[MOUNT[problem.group.dim]][0]
+    return float((slopes @ residual / noise - loads @ moves) ** 2 / (max(information, 0.0) + likely**-2))

@@ -1,6 +1,6 @@
 """When a robot publishes how its camera is mounted. See journal/camera-mounts.md."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -20,6 +20,7 @@ _SLACK = 0.02  # Of a turn, which is fitted to first order.
 _CONTRADICTED_SIGMAS = 4.5
 _BETTER = 1.25  # A sigma can shrink so far only some times, which bounds the news of a steady mount.
 _SHOWN_RAD = 0.005  # A roll with a smaller sigma fails no prior.
+_FALSE_ALARM = 2e-5  # Of a roll that strains a prior.
 _DECIMALS = 4  # That a record keeps.
 
 
@@ -41,23 +42,35 @@ def mounts_of(store: Store, issued: Issued, pool: Pool, said: tuple[Mount, ...])
 
 
 def with_roll_in_doubt(
-    pool: Pool, belief: Belief, said: tuple[Mount, ...], peers: Iterable[Camera]
-) -> tuple[Mount, ...]:
-    """With a mount of no turn, if its fits don't show its roll and a prior has failed by a roll alone.
+    pool: Pool, belief: Belief, own: Camera, peers: Iterable[Camera], believed: Callable[[Camera], Belief]
+) -> Camera:
+    """With a mount of no turn, if its fits don't show its roll, and priors and surveys differ by a roll alone.
 
-    Any such camera may be to blame. The first to say so brings the prior back, so the others go by its word.
+    Any such camera may be to blame. The first to say so ends the dispute, so the others go by its word.
     """
+    said = own.mounts
     if pool.group.dim < 3 or (said and any(said[-1].sigmas)) or not pool.shown:
-        return said
-    priors = (x.factor for x in belief.rejected if x.factor and x.factor.anchor == MINE and x.factor.poses)
-    is_said = any(any(x.sigmas) and not any(x.turn) for peer in peers for x in peer.mounts[-1:])
-    if not (is_said or any(_is_rolled(pool.group, belief, x) for x in priors)):
-        return said
+        return own
     if (sigmas := pool.mount[1])[0] < _SHOWN_RAD:
-        return said
+        return own
     since = max(pool.since, said[-1].since if said else 0)
     earlier = tuple(each for each in said if each.since < since)[1 - _MOST_MOUNTS :]
-    return (*earlier, Mount(since, (0.0,) * 3, tuple(sigmas.round(_DECIMALS).tolist())))
+    rolled = own._replace(
+        mounts=(*earlier, Mount(since, (0.0,) * 3, tuple(sigmas.round(_DECIMALS).tolist())))
+    )
+    anchors = {x: x.factor for x in belief.rejected if x.factor and x.factor.anchor == MINE}
+    if (
+        any(any(x.sigmas) and not any(x.turn) for peer in peers for x in peer.mounts[-1:])
+        or belief.roll_by_priors() > gate(1, _FALSE_ALARM)
+        or any(x.poses and _is_rolled(pool.group, belief, x) for x in anchors.values())
+    ):
+        return rolled
+    # Those that are left may not place the map, so only a belief can tell whether a roll ends a conflict.
+    if any(x in anchors for each in belief.conflicts for x in each.rejected):
+        if believed(rolled).rejected < belief.rejected:
+            return rolled
+        believed(own)  # The map keeps only its last belief, and may yet reassign that one's sightings.
+    return own
 
 
 def _is_rolled(group: Group, belief: Belief, prior: Factor) -> bool:
