@@ -129,6 +129,15 @@ def test_raw_path_from_before_a_mount_was_found_is_issued_again():
     assert len(bodies) == 2
 
 
+@pytest.mark.parametrize(("seed", "askew_rad"), [(7, degrees(0.9)), (16, degrees(0, 0, 1))], ids=["2D", "3D"])
+def test_a_slight_mount_is_not_left_to_pass_for_a_gyros_bias(seed, askew_rad):
+    mine = Mine(seed, 50, 2 if len(askew_rad) == 1 else 3, bend=0.02).hang_tags(6, last_m=60)
+    mine.drive(
+        0, [go(50, 2)], Wheels(0.0028, 0.0007), Camera(field_rad=2, every=5, askew_rad=askew_rad), hz=10
+    )
+    require_covered(played(mine))
+
+
 def test_a_roll_that_no_turn_shows_is_covered_once_another_axis_is_askew():
     mine = Mine(3, 40, dim=3, bend=0, grade=0).hang_tags(4, last_m=48)
     camera = forward_camera(degrees(2.5, 1.5, 0), sigma_m=0.03, gives_positions=True)
