@@ -57,6 +57,43 @@ On a straight drive, a rolled camera gives the log of a true one among other tag
 So if a rejected prior would pass with a roll, each robot whose fits don't bound its roll publishes a mount of no turn, with its sigmas. Two such fleets then kept all their priors, within 3 sigma.
 At first only the robots that saw the rejection did so. The first to speak brought the prior back, and the others stayed 15 sigma off.
 
+## A roll that only surveys show
+
+That rule needed a rejected prior, on a pose in the mine's frame. We drove straight with rolls of 0.7 to 3° and one to three surveys, beside an oracle that frees the prior's roll. It saw 7 of 16, and the robot found one of those.
+
+| what the roll did | a planner's tags, before | the rule now | after |
+| --- | --- | --- | --- |
+| strained the prior, and all passed (3 drives) | 6 to 17 sigma | the oracle's own test, from the belief: one solve with its factor | 2.2 to 3.6 |
+| cost the prior, and two surveys in line placed nothing | 17 sigma | in a conflict of priors or surveys, a belief with the roll in doubt is tried | 1.5 |
+| cost a survey (2 drives) | covered, at 400 times the batch's sigma | the same | 2.3, at 1.5 to 1.8 times |
+
+Only a robot in 3D whose own fits leave its roll open does either. The nine that the oracle misses are 4 to 10 sigma off, and so is drawn fleet 1046, whose roll of 3° shows by 1.8 sigma.
+
+## A slight mount
+
+With a narrow camera that looks seldom, we took half a degree for a mount that went unseen. Mostly the oracle misses that too. But at 0.9 to 1° it saw 49 of 81, and the robot took 40 of those for a gyro's bias.
+The map was covered, since the two bend it alike, but headings were up to 5.8 sigma off. The estimate always has the wheels' scale and the gyro's bias, and a mount had to pay its whole price on top of those.
+It is now taken if it is likelier than not, with or without them. The worst that we played is then 4.6 sigma, and 56 of the 81 find their mount, for 10.
+
+A first span among sparse tags then gave one robot of a test a mount of 1.8 sigma, which stayed, and made error bars 1.5 times their need. So a mount is now withdrawn once the fits are 220 times likelier without it.
+Of 300 robots with drawn errors of wheels and gyro, 100 of them from `deep`, none ever shows a mount. Taking it from a chance of a quarter gained little: 64 found, and a worst of under 4.
+
+## Means that were 26 mm off
+
+We had blamed the sums, which have no higher orders. But the error was one rigid turn of 0.4 mrad, and it went away with either robot's prior.
+Two priors that differ by the mounts pull their pins 8 and 14 sigma from the tags, and a conditional is linear in where the pin *sees* its tags. Those swing on arcs, and its gains take the second order for a change of shape.
+
+| two robots, 25 s | mm from the batch | what it costs |
+| --- | --- | --- |
+| as it was | 10.6 | |
+| all path raw | 0.1 | a sound peer has summed before it knows |
+| the owner linearises again where the belief has the pin | 0.2 | a record and a second solve after the stop, and nothing for a dead owner |
+| the same, half way there | 4.1 | we had expected this to be the best, as a secant |
+| each holder gives the conditional a cubic, from its geometry alone | 0.8 | 9 kB or more for each pin, strained or not |
+| **each holder takes one step for that second order, if a conditional is strained** | 1.2 | one comparison in an ordinary solve |
+
+Three other ways to take out the pin's motion gave 1.3 to 2.1 mm as a cubic. The whole shift went from 26 mm to 2.8.
+
 ## Wrong guesses
 
 - **That a sum with tilts needs nothing.** With a roll, its tags lean against the inclinometer's up. Without that lean the model expected strain, saw none, and was sure that there was no roll.
@@ -98,8 +135,7 @@ We had suspected the model of the steps' errors. But a scale and a mount give th
 
 ## Still open
 
-- Between robots with different mounts, true closures can fail their gate, and true tilts can disagree with the sums. They are rejected: tilts in 11 of the 50 fleets in 3D, and closures in 4 of all 100.
-- Such robots strain the sums, which have no higher orders. In 3D the means were 1.5 mrad from the batch in one fleet of 24, and 26 mm in one shift of five.
+- Between robots with different mounts, true closures can fail their gate, and true tilts can disagree with the sums. They are rejected: tilts in 11 of the 50 fleets in 3D, and closures in 4 of all 100. Those fleets are within 2 mm of their evidence's batch, and cover the truth.
 - The audit called the error bars inflated in 4 of 50 fleets in 2D. Three are short drives of a lone robot, at 1.7 to 1.9 times its need. It takes a tag's turn from the nearest pose, which the mount has turned back, and that may be why.
-- A mount of half a degree can go unseen if the camera is narrow and looks seldom. A planner's tags were then up to 6 sigma off.
+- A mount or a roll that an oracle shows by under 4.4 sigma is not covered, which is [a limit](limits.md). A planner's tags were then up to 10 sigma off.
 - A robot has one mount, and its place on the vehicle is taken as stated.

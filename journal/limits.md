@@ -25,6 +25,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | a camera that is late, on a vehicle that has never changed its speed or its turn, and has only its prior to go by | steps and sightings are exactly those of a vehicle one step behind. There the prior is one step off, or all the tags are. `camera_lag_poses` has no bound |
 | a wrong tag size on a robot that shares no ground, and has one anchor | seeing every tag 5% too far gives the log of wheels that are 5% short, in a mine that is 5% larger. Covering both would inflate the commoner case. `wheel_scale` says which was chosen |
 | a camera's roll, on a straight drive, if its other axes are true and no prior fails by it | the log is that of a true camera among tags that are turned about the tunnel. `camera_roll_rad` has no bound (`test_a_roll_alone_on_a_straight_drive`) |
+| a camera's mount that the whole log shows by under 4.4 sigma | [an oracle that is told to look for it](camera-mounts.md#a-roll-that-only-surveys-show) misses it too. The status bounds each axis, or says null |
 | what a real log's steps have besides steady errors | an oracle with all the data, the false closures' labels and an offset on every axis holds only 76 to 100% of the truth on COSMO-Bench ([camera mounts](camera-mounts.md#real-logs)). What is left leaves no residual. Robots match that on four logs of five. The fifth has a false closure that fits better than eight true ones, and with the stated correlations the oracle holds 43% of it where robots hold 67% (`test_a_real_log_is_covered_as_far_as`) |
 | an inclinometer's offset, on a straight drive that nothing else levels | the log is that of a ramp of that slope. `tilt_pitch_rad` has no bound |
 | a false measurement that nothing contradicts | the data are those of a mine in which it is true |

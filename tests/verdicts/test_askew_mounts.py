@@ -11,7 +11,7 @@ from driftmap.engines.clustered.wire.topics import subject_of
 from driftmap.formats import open_source
 from driftmap.gaussian.calibration import MOUNT
 from driftmap.virtual.fleet import VirtualFleet
-from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.table import Table, logs_in
 from tests.engines.clustered.fleet.test_calibration import converged
 from tests.open_bugs import open_bug
 from tests.verdicts.drawn.rigs import pick
@@ -117,7 +117,7 @@ def test_robots_with_different_mounts_keep_their_priors_and_surveys(dim):
 def test_raw_path_from_before_a_mount_was_found_is_issued_again():
     """A narrow camera that looks seldom first shows what could be a gyro's bias."""
     mine = Mine(1, 40, bend=0.06).hang_tags(6, last_m=48)
-    camera = Camera(field_rad=2, every=4, askew_rad=degrees(-1.7))
+    camera = Camera(field_rad=2, every=4, askew_rad=degrees(-1.4))
     mine.drive(0, [go(40, 1)], Wheels(0.0028, 0.0007), camera, hz=10, prior=False)
     require_covered(told := played(mine))
     records = [x for x in told.table.records if subject_of(x.topic) is Subject.PIECE and x.first > 0]
@@ -244,8 +244,14 @@ def test_a_steady_mount_is_published_a_few_times_and_a_true_one_never():
     assert set(owners) == {0} and len(owners) <= 6
 
 
+def test_priors_that_differ_by_the_mounts_turn_the_map_as_the_batch_does():
+    settings = {"duration_s": 60, "dimension": 3, "noise.camera_spread": 0.03, "rates.closures_per_min": 0}
+    logs = logs_in(open_source("shift", robots=4, seed=0, overrides=settings))
+    table = Table({robot: [m for m in logs[robot] if m.t < 25] for robot in (1, 2)}).rest()
+    assert all(x.worst_m < 0.003 and x.worst_rad < 1.5e-4 for x in table.findings())
+
+
 @pytest.mark.long
-@open_bug("robot 0 is .* from the batch", "sums have no higher orders")
 def test_different_mounts_leave_the_means_the_batchs():
     settings = {"duration_s": 60, "dimension": 3, "noise.camera_spread": 0.03}
     fleet = VirtualFleet(

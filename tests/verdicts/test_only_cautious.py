@@ -8,6 +8,7 @@ import pytest
 
 from tests.verdicts import test_errors_that_cost_true_ones as steady
 from tests.verdicts.mines import Camera
+from tests.verdicts.test_askew_mounts import drawn_fleet
 from tests.verdicts.test_cameras import with_a_noisy_robot
 from tests.verdicts.test_frozen_logs import frozen, settled
 from tests.verdicts.test_ties_that_go_uncovered import partly_surveyed
@@ -53,6 +54,8 @@ CASES = {
     "a wrong tag size in space": lambda: steady.one_wrong_tag_size(0.03),
     "scales that differ": lambda: steady.scales_that_differ(0.03),
     "an inclinometer's offset": lambda: steady.askew_inclinometer(0.015),
+    "tilts beside different mounts": lambda: drawn_fleet(1005, 3),
+    "closures between different mounts": lambda: drawn_fleet(1017, 3),
     "a replay at two rates": lambda: replayed_at_two_rates(14),
     "another such replay": lambda: replayed_at_two_rates(17),
 }

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 import numpy as np
 
 from driftmap.engines.clustered.path.calibrating import pool_at
-from driftmap.engines.clustered.path.calibration_pool import Pool
+from driftmap.engines.clustered.path.calibration_pool import PRICE, Pool
 from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian import regular
@@ -44,7 +44,7 @@ def mounts_of(store: Store, issued: Issued, pool: Pool, said: tuple[Mount, ...])
 def with_roll_in_doubt(
     pool: Pool, belief: Belief, own: Camera, peers: Iterable[Camera], believed: Callable[[Camera], Belief]
 ) -> Camera:
-    """With a mount of no turn, if its fits don't show its roll, and priors and surveys differ by a roll alone.
+    """With a mount of no turn, if its fits don't show its roll, and priors or surveys differ by a roll.
 
     Any such camera may be to blame. The first to say so ends the dispute, so the others go by its word.
     """
@@ -93,6 +93,8 @@ def _revised(pool: Pool, said: tuple[Mount, ...]) -> tuple[Mount, ...]:
         return said
     (turn, sigmas), since = pool.mount, max(pool.since, said[-1].since if said else 0)
     sigmas = np.hypot(sigmas, _SLACK * np.linalg.norm(turn)).round(_DECIMALS).clip(10.0**-_DECIMALS)
+    if last and not pool.shows_mount and (last.turn * (last.turn - 2 * turn) / sigmas**2).sum() > PRICE:
+        last = None  # It was a rival of some other error, and the fits are now so much likelier without it.
     if last and (np.abs(turn - last.turn) < _CONTRADICTED_SIGMAS * np.hypot(sigmas, last.sigmas)).all():
         if not (pool.shows_mount and (is_better := _BETTER * sigmas < last.sigmas).any()):
             return said
