@@ -112,7 +112,9 @@ def test_status_names_the_radio_groups_of_a_split_fleet(command):
 
 
 def test_query_takes_every_call_that_gives_json(command, fleet):
-    assert set(CALLS) == {route.path.removeprefix("/v1/") for route in ROUTES if route.answer}
+    assert set(CALLS) == {
+        route.path.removeprefix("/v1/") for route in ROUTES if route.answer and not route.body
+    }
     assert "belief_version" in json.loads(command("query", fleet.urls[0], "pulse")[1])
 
 

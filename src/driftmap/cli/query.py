@@ -11,7 +11,7 @@ from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 
 _OF_A_BELIEF = "map", "pose", "robots", "poses", "snapshot", "nearby", "joint", "relative"
-CALLS = *_OF_A_BELIEF, "measurements", "status", "pulse"
+CALLS = *_OF_A_BELIEF, "measurements", "tunnels", "status", "pulse"
 
 
 def query(
