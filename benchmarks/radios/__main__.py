@@ -55,14 +55,18 @@ class Replay(Network):
         self.waiting = defaultdict(list)  # Increments whose custodian has yet to hold what they add to.
         self.posted_s, self.letters_s, self.heard_s = {}, [], [start_s] * tape.robots
         self.made_s, self.increments_s = {}, []
+        origins = {
+            new.sum: sent.robot for sent in tape.sent if sent.at_s < start_s for new in sent.increments
+        }
         for robot, archive in enumerate(tape.archives(start_s)):
             self.start(robot, archive, LIFE)
+            self.nodes[robot]._ledger.origins |= {x: origins[x] for x in archive.sums.rows}
 
     def _schedule(self, robot):
         """After the stop the cores are full, so a robot wakes late."""
         wake_s = max(self.nodes[robot].wake_s, self.now_s)
         if self._wake_s[robot] == math.inf:
-            self.lateness_s[robot] = self.chance.expovariate(1) * self.late_s * (self.now_s > 1.5)
+            self.lateness_s[robot] = self.chance.expovariate(1) * self.late_s * (self.now_s > 0)
         if (wake_s := wake_s + self.lateness_s[robot]) < self._wake_s[robot]:
             self._wake_s[robot] = wake_s
             heapq.heappush(self._wakes, (wake_s, robot))
@@ -90,9 +94,13 @@ class Replay(Network):
             while self.events and self.events[0].t <= self.now_s + 1e-6:
                 self.links.apply(event := self.events.popleft(), self.now_s)
                 self.up[event.a, event.b] = event
-            if self.now_s < 0:
+            if self.now_s < -1e-6:
                 for robot in range(round(self.now_s / STEP_S) % STEPS_A_POST, len(self.nodes), STEPS_A_POST):
                     self.nodes[robot].economise(self.now_s)
+                    self._schedule(robot)
+            elif self.now_s < STEP_S / 2:  # The client says that it has stopped.
+                for robot, node in self.nodes.items():
+                    node.hurry()
                     self._schedule(robot)
             while self.tape and self.tape[0].at_s <= self.now_s:
                 self._send(self.tape.popleft())
