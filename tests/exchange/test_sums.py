@@ -341,3 +341,14 @@ def test_in_a_large_group_a_short_backlog_is_offered_over_few_links_and_a_long_o
     assert agree(network)
     peers = [peer for node in network.nodes.values() for peer in node._peers.values()]
     assert sum(500 in peer._offers.told for peer in peers) < len(peers) / 2
+
+
+@pytest.mark.parametrize("missed", [1, 8])
+def test_what_a_tree_has_missed_does_not_wait_at_every_hop_behind_the_next_increment(missed):
+    network = tunnel(46)
+    for _ in range(10):
+        network.append(0, 7, bytes(20))
+    network.run(5)
+    network.archives[0].sums.add(Difference(7, 2, 10 + missed, bytes(20 * (8 + missed))))  # From elsewhere.
+    network.append(0, 7, bytes(20))
+    assert network.run_until(lambda: network.sums[45][7][0] == 11 + missed, 20) < 3

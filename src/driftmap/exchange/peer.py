@@ -21,12 +21,13 @@ from driftmap.exchange.links.channel import (
 )
 from driftmap.exchange.loader import Cargo, Loader, tells
 from driftmap.exchange.routing.post import Posted
-from driftmap.exchange.routing.toll import Toll
+from driftmap.exchange.routing.toll import MATTERS_SOURCES, Toll
 from driftmap.exchange.shared import KEEN_S, Shared
 from driftmap.exchange.storage.archive import Source
 from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.exchange.summing.offers import Offers
 from driftmap.exchange.summing.supply import SumSupply
+from driftmap.exchange.tempo import RELAY_SHARE
 from driftmap.exchange.wire import Frame, Summary, decode_frame, encode
 
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
@@ -148,6 +149,9 @@ class Peer:
         following = self._loader.following.bit_count()
         matters = is_watchful or self.in_spine or following > _FEW_FOLLOWED
         channel.keepalive_s = (KEEPALIVE_S if matters else SPARE_KEEPALIVE_S) * (1 + self._shared.one_channel)
+        # A link that flaps looks lossy too, and in the shift a large group has other ways and time to spare.
+        is_leisurely = self._shared.routes.is_large and not self._shared.naps.tempo.hurried
+        channel.may_copy = not (self._shared.one_channel or is_leisurely)
         silent_s = now_s - min(self._heard_s, channel.answered_s + channel.patience_s)
         if channel.is_presumed_slow and silent_s > DOWN_AFTER_S:
             channel.presume_fast()
@@ -158,7 +162,8 @@ class Peer:
         elif channel.ack_due_s < now_s + self._shared.naps.tempo.chore_gap_s:
             channel.ack_due_s = self.due_s = now_s
         sources = max(following, self.supply.followed)
-        self.toll.review(sources, self.channel.bytes_sent, self.channel.bytes_per_s, now_s)
+        is_used = sources >= max(MATTERS_SOURCES, RELAY_SHARE * len(self._shared.routes.reachable))
+        self.toll.review(is_used, self.channel.bytes_sent, self.channel.bytes_per_s, now_s)
         is_due = self.in_spine and now_s >= self._loader.offered_s + self._shared.naps.tempo.offer_gap_s
         if is_due and self._loader.may_have_news():
             self.urge()
@@ -209,6 +214,8 @@ class Peer:
         if frame.round or frame.asks:
             self.supply.take_asks(frame.asks, frame.round)
             self.asked_s = now_s
+        if frame.asks or frame.sum_asks:
+            self._shared.naps.note_ask(now_s)
         if frame.pace:
             self.channel.bytes_per_s = frame.pace
         for mend in frame.mends:
@@ -230,7 +237,7 @@ class Peer:
 
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         channel, fetch = self.channel, self.fetch
-        channel.nap_s = self._shared.naps.nap_s
+        channel.nap_s, channel.slip_s = self._shared.naps.nap_s, self._shared.naps.slip_s
         if now_s >= channel.waiting_since_s or now_s >= channel.timeout_s:
             self._watch_silence(now_s)
         if channel.lost:
@@ -260,6 +267,8 @@ class Peer:
         sum_fetch.strike_off(now_s)
         answer_s = channel.round_trip_s + 0.1 + channel.nap_s + channel.their_nap_s
         window_bytes = bytes_per_s * answer_s + 1.5 * ROOM_BYTES
+        if not self._shared.vicinity.hearers(self.robot):  # No other link could take a share of the work.
+            window_bytes *= 3
         if self._shared.one_channel:
             window_bytes = max(window_bytes / len(self._shared.peers) ** 2, ROOM_BYTES)
             if any(peer.awaits_answer for peer in self._shared.peers.values()):
@@ -395,7 +404,7 @@ class Peer:
         self._beaconed = self._greets = False
         frame.queued = self.supply.fed_cells + self.sum_supply.fresh_bytes // CELL_BYTES
         if has_load:  # More often than the neighbour reads would gain little, and a leaf can wait longer.
-            loader.small_s = now_s + (0.9 if self.is_relay else 1.9) * channel.their_nap_s
+            loader.small_s = now_s + (0.9 if tempo.hurried or self.is_relay else 1.9) * channel.their_nap_s
         # One loss must not look like a link going down.
         return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s, not is_busy)
 

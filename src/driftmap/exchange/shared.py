@@ -58,8 +58,11 @@ class Shared:
         """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""
         return self.naps.tempo.hurried and now_s < peer.asked_s + KEEN_S
 
-    def push(self, fresh: Part | Transfer) -> bool:
-        """Send an increment on down its origin's tree. Returns whether that can be relied on."""
+    def push(self, fresh: Part | Transfer, follows_gap: bool) -> bool:
+        """Send an increment on down its origin's tree. Returns whether that can be relied on.
+
+        If what it follows was not sent on, that is offered too. Or each hop would wait for it in vain.
+        """
         if (source := self.lists.source_of(fresh.origin)) is None:
             return False
         number = self.streams.number_of(source)
@@ -72,17 +75,30 @@ class Shared:
         elif followers:
             is_near = fresh.origin in self.routes.near
             for follower in followers:
-                self.peers[follower.robot].sum_supply.push(fresh, is_near)
+                self.peers[follower.robot].sum_supply.push(fresh, is_near, follows_gap)
         return self.feeders.is_fed(number, self.now_s) if number else bool(followers)  # 0 is its own.
 
-    def urge(self) -> None:
+    def hand_on(self, answer: Part) -> None:
+        """Followers that are ready for it would only ask, which takes nearly twice as long at each hop."""
+        for robot in () if self.one_channel else self._followers_of(answer.origin):
+            supply = self.peers[robot].sum_supply
+            if robot != self.came_from and supply.is_ready_for(answer):
+                supply.push(answer, answer.origin in self.routes.near, False)
+
+    def urge(self, owner: int) -> None:
         """Offer what no tree passes on: at once to those who are likely to ask, and soon to any others."""
-        onward = () if self.routes.is_large else self.vicinity.onward(self.came_from)
+        onward = self._followers_of(owner) if self.routes.is_large else self.vicinity.onward(self.came_from)
         keen_s, is_sparing = self.now_s - KEEN_S, self.is_sparing
         for robot, peer in self.peers.items():
             is_soon = peer.in_spine or peer.asked_s > keen_s or robot in onward
             if is_soon or not is_sparing:
                 peer.remind(is_soon)
+
+    def _followers_of(self, owner: int) -> list[int]:
+        source = self.lists.source_of(owner)
+        return (
+            [follower.robot for follower in self.streams.of(source, ROUTE_LANE).followers] if source else []
+        )
 
     def spread(self, stream: Stream, had: int | None, now_s: float) -> None:
         """A stream has grown: from `had` cells if it was fed or published, or (None) as it was asked for."""
@@ -96,7 +112,7 @@ class Shared:
         self.streams.unfed[stream.number] = had is None or not is_fed
         if not is_fed:
             if stream.lane != ROUTE_LANE:
-                self.urge()
+                self.urge(stream.owner)
         elif had is None:
             feeder = self.streams.feeders[source]  # It need not send this too.
             for peer in self.peers.values():

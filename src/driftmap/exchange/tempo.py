@@ -56,11 +56,13 @@ class Naps:
         self._is_relay = True
         self._delays_s = deque([0.0, 0.0], _RECENT_WAKES)
         self._late_s = 0.0
+        self.slip_s = 0.0  # Three times its mean delay in waking, which few wakes exceed.
         self.post_delay_s = 0.0  # By how much its lateness may hold up the next measurements.
 
     def note_delay(self, delay_s: float) -> None:
         """It has woken so long after it meant to. One long delay is a freeze, which is over."""
         self._delays_s.append(min(max(delay_s - NAPS_S[0], 0.0), _MOST_LATE_S))
+        self.slip_s += (3 * min(delay_s, 1.0) - self.slip_s) / 8
         self._late_s = sorted(self._delays_s)[-2]
         if not self.tempo.hurried:
             self._expect_measurements()
@@ -83,6 +85,11 @@ class Naps:
     def note_followers(self, share: float) -> None:
         """The largest share of the sources that any neighbour follows."""
         self._is_relay = share >= RELAY_SHARE / (1 + self._is_relay)
+
+    def note_ask(self, now_s: float) -> None:
+        """A neighbour fetches from this robot, and others will from that one."""
+        if self.tempo.hurried:
+            self._relaying_until_s = now_s + RELAYING_FOR_S
 
     def press(self, now_s: float, for_s: float = 0.0) -> None:
         """There is a backlog to move."""

@@ -32,6 +32,7 @@ ACK_DELAY_S = (math.inf, 1.5, 0.6, 0.1)  # and how long the answer may therefore
 KEEPALIVE_S, SPARE_KEEPALIVE_S = 2.5, 10.0  # The second is for a link that nothing depends on.
 EASY_LOAD = 0.35  # Of a link, which it may exceed in bursts
 _BURST_S = 0.5  # that it can make up for in this long.
+_MOST_AHEAD_S = 0.5  # A link's queue holds little more, so a short nap allows for no more slip.
 _LEAST_SLACK_S = 0.1  # An acknowledgement may have to wait for a full datagram going the other way.
 _SHARED_SLACK_S = 0.8  # Or, on a shared channel, for a full queue of other robots'.
 _MOST_OVERTAKING = 5  # Datagrams.
@@ -67,7 +68,7 @@ class Channel(Generic[Cargo]):
     def __init__(
         self, outward: Seal, inward: Seal, their_handle: int, one_channel: bool, now_s: float
     ) -> None:
-        self._one_channel = one_channel
+        self.may_copy = not one_channel
         self._outward, self._inward, self._their_handle = outward, inward, their_handle
         self.room_bytes = ROOM_BYTES - CRY_BYTES * one_channel
         self.lost: list[Cargo] = []
@@ -87,6 +88,7 @@ class Channel(Generic[Cargo]):
         self.bytes_per_s = NOMINAL_BYTES_PER_S  # As the peer reports it.
         self.inward_pace = Pace()
         self.nap_s = self.their_nap_s = NAPS_S[0]  # How long each end may sleep through a datagram's arrival.
+        self.slip_s = 0.0  # And how much longer this end may take to get a core.
         self.round_trip_s = 0.05  # From a datagram's last byte leaving, less the time that the peer waited.
         self._slack_s = _SHARED_SLACK_S if one_channel else _LEAST_SLACK_S
         # How long an answer may take, beyond the time for which the peer may hold it.
@@ -124,7 +126,7 @@ class Channel(Generic[Cargo]):
         size = _HEADER.size + len(body) + MAC_BYTES + HEADER_BYTES
         flags = SESSION_BYTE | (_PAIRED if now_s == self.sent_s and size > _LARGE_BYTES else 0)
         left_s, self.copies = max(self._busy_until_s, now_s) + size / self.bytes_per_s, 1
-        is_lossy = self._arrived < (1 - _HEAVY_LOSS) * self._expected and not self._one_channel
+        is_lossy = self._arrived < (1 - _HEAVY_LOSS) * self._expected and self.may_copy
         if is_lossy and is_last and self._busy_until_s <= now_s + LEAD_S:
             flags, self.copies = flags | _COPIED, _COPIES
         self._busy_until_s = left_s + (self.copies - 1) * size / self.bytes_per_s
@@ -174,7 +176,8 @@ class Channel(Generic[Cargo]):
 
     def rest(self) -> None:
         """There is nothing more to send just now, so no pair can be made."""
-        self.free_s = self._busy_until_s - LEAD_S - self.nap_s
+        ahead_s = self.nap_s + max(LEAD_S, min(self.slip_s, _MOST_AHEAD_S - self.nap_s))
+        self.free_s = self._busy_until_s - ahead_s
 
     def open(self, datagram: bytes, now_s: float) -> bytes | None:
         """The body, or None if the datagram is forged, damaged, from another session, or a repeat."""

@@ -12,7 +12,9 @@ SHAKY_FOR_S = 60.0
 SPAN_S = 4.0  # Over which the load is measured.
 HIGH_LOAD, LOW_LOAD = 0.38, 0.25  # Of a link. Only a load that is a third letters is high.
 LOW_FOR_S = 30.0  # Before the cost comes down a step.
-MATTERS_SOURCES = 4  # A link that this many sources pass over is worth a new list when its cost goes up,
+MATTERS_SOURCES = (
+    4  # A link that this many pass over, and a relay's share, is worth a new list if it worsens,
+)
 MATTERS_FOR_S = 15.0  # for this long.
 
 
@@ -32,9 +34,9 @@ class Toll:
     def note_silence(self, now_s: float) -> None:
         self._shaky_until_s = now_s + SHAKY_FOR_S
 
-    def review(self, sources: int, bytes_sent: int, bytes_per_s: float, now_s: float) -> None:
-        """Given how many sources pass over the link, and what it has carried so far."""
-        if sources >= MATTERS_SOURCES or self._cost > STEADY_COST:
+    def review(self, is_used: bool, bytes_sent: int, bytes_per_s: float, now_s: float) -> None:
+        """Given whether many sources pass over the link, and what it has carried so far."""
+        if is_used or self._cost > STEADY_COST:
             self._matters_until_s = now_s + MATTERS_FOR_S
         if now_s < self._span_start_s + SPAN_S:
             return

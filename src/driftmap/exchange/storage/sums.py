@@ -81,10 +81,10 @@ class Sums:
         theirs = [d.absorbs for sum_, v in absorbs for d in self.rows.get(sum_, ()) if d.stop <= v]
         return _newest([absorbs, *theirs])
 
-    def thin(self, sum_: int, compose: Compose, spared: int = 0) -> None:
+    def thin(self, sum_: int, compose: Compose, spared: int = 0, slack: int = 0) -> None:
         """Drop the boundaries that have grown too old, but for one, if there are enough to be worth it."""
         row = self.rows.get(sum_, [])
-        if len(row) < self._thin_at.get(sum_, 2 * UNTHINNED):
+        if len(row) < self._thin_at.get(sum_, 2 * UNTHINNED) + slack:
             return
         runs, begin = [], 0
         for end, difference in enumerate(row, 1):

@@ -10,7 +10,7 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from driftmap.exchange.storage.archive import MemoryArchive
-from driftmap.exchange.storage.sums import Compose, Difference, NetNews
+from driftmap.exchange.storage.sums import UNTHINNED, Compose, Difference, NetNews
 from driftmap.exchange.summing import rungs
 from driftmap.exchange.summing.heads import FRESH_VERSIONS, NO_ORIGIN, Part
 from driftmap.exchange.summing.landings import Landings
@@ -20,27 +20,24 @@ from driftmap.model.messages import Increment
 
 MOST_UNJOINED = 3  # Differences, in the end of an answer.
 MAX_TRANSFERS = 32  # For one sum. The oldest go, and are fetched again as a part of one difference.
+_SHORT_BYTES = 400  # An answer this short takes less of a link than an offer and an ask do.
 _CACHED = 256  # Differences that have been composed: neighbours tend to want the same ones.
 
 
 class Ledger:
-    """`push` sends an increment down its tree, if it can, and `urge` has offers made at once."""
+    """`push` sends an increment down its tree, `hand_on` a short answer, and `urge` has offers made."""
 
     def __init__(
         self,
         robot: int,
         archive: MemoryArchive,
         compose: Compose,
-        push: Callable[[Part | Transfer], bool],
-        urge: Callable[[], None],
+        push: Callable[[Part | Transfer, bool], bool],
+        hand_on: Callable[[Part], None],
+        urge: Callable[[int], None],
     ) -> None:
-        self._robot, self._archive, self._compose, self._push, self._urge = (
-            robot,
-            archive,
-            compose,
-            push,
-            urge,
-        )
+        self._robot, self._archive, self._compose = robot, archive, compose
+        self._push, self._hand_on, self._urge = push, hand_on, urge
         self.sums, self.versions = archive.sums, archive.sums.versions
         self.news, self.landings = NetNews(), Landings(self.versions)
         self.unsecured: list[Difference] = []  # The robot's own, which the disk has yet to take.
@@ -52,7 +49,7 @@ class Ledger:
         self.offered: dict[
             int, int
         ] = {}  # By sum: the newest version that a neighbour has, until it is held.
-        self.is_offer_withdrawn = False
+        self.is_offer_withdrawn, self.is_hurried = False, True
         self.waiting: dict[Callable[[], None], None] = {}  # To call when any transfer moves on.
         self.new_bytes = self.repeated_bytes = 0
         self.numbers: dict[int, int] = {}  # By sum: what this robot calls it on the radio.
@@ -89,7 +86,8 @@ class Ledger:
     def take(self, part: Part, was_asked: bool) -> None:
         sum_, stop, version = part.sum, part.stop, self.versions.get(part.sum, 0)
         # What follows a long answer is no use to followers that have yet to ask for that.
-        is_fresh = not (part.is_answer or (was_asked and sum_ in self.unfed))
+        is_long = part.is_answer and stop - version > FRESH_VERSIONS
+        is_fresh = not (is_long or (was_asked and sum_ in self.unfed))
         if stop <= version:
             self.repeated_bytes += len(part.data)
         elif not part.size and sum_ not in self.transfers and self.sums.has_boundary(sum_, stop - part.span):
@@ -137,7 +135,7 @@ class Ledger:
             self._pass_on(transfer, transfer.is_fresh)
             transfer.is_fresh = None
         elif transfer.sum in self.unfed:
-            self._urge()
+            self._urge(transfer.origin)
 
     def _drop_outdated(self, sum_: int) -> None:
         version = self.versions.get(sum_, 0)
@@ -146,7 +144,8 @@ class Ledger:
 
     def _apply(self, difference: Difference, origin: int, is_answer: bool = False) -> None:
         self.news.extend(self.sums.add(difference))
-        self.sums.thin(difference.sum, self._compose, self._served.get(difference.sum, 0))
+        slack = UNTHINNED * self.is_hurried  # Thinning reads the whole sum, and can wait for the next shift.
+        self.sums.thin(difference.sum, self._compose, self._served.get(difference.sum, 0), slack)
         self.origins[difference.sum] = origin
         if is_answer:
             self.landings.adopt(difference.sum, difference.stop)
@@ -172,11 +171,14 @@ class Ledger:
             wake()
 
     def _pass_on(self, fresh: Part | Transfer, is_fresh: bool) -> None:
-        if is_fresh and self._push(fresh):
+        if is_fresh and self._push(fresh, fresh.sum in self.unfed):
             self.unfed.discard(fresh.sum)
         else:
             self.unfed.add(fresh.sum)
-            self._urge()
+            self._urge(fresh.origin)
+            is_short = fresh.span < fresh.stop and len(fresh.data) <= _SHORT_BYTES
+            if isinstance(fresh, Part) and is_short and not is_fresh:
+                self._hand_on(fresh)
 
     def joined(self, sum_: int, start: int, stop: int) -> Transfer | None:
         """One difference in place of several, if this robot holds them."""

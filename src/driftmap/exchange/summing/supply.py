@@ -52,10 +52,13 @@ class SumSupply:
         self.asks = 0  # In those two.
         self._parked: list[Order] = []  # They have caught up with a difference that is still arriving.
         self._serials: dict[int, int] = {}  # By sum: of the last ask,
-        self._reached: dict[int, int] = {}  # and the version that its answer has come to.
+        self._given: dict[int, int] = {}  # the last version that has been sent,
+        self._reached: dict[int, int] = {}  # and the one that the ask's answer has come to.
 
-    def push(self, fresh: Part | Transfer, is_near: bool) -> None:
+    def push(self, fresh: Part | Transfer, is_near: bool, follows_gap: bool) -> None:
         sum_ = fresh.sum
+        if follows_gap and self._offers.told.get(sum_, 0) < fresh.stop - fresh.span:
+            self._offers.unsent[sum_] = True
         if fresh.stop > self._theirs.get(sum_, 0) and self.open and self.fresh_bytes < MAX_FRESH_BYTES:
             item = fresh if isinstance(fresh, Part) else Order(sum_, None, fresh, 0, fresh.size)
             self.fresh_bytes += _size(item)
@@ -65,6 +68,13 @@ class SumSupply:
                 self.fresh[sum_] = [item]
                 (self._first if is_near else self._last).append(sum_)
             self._wake()
+
+    def is_ready_for(self, part: Part) -> bool:
+        """Whether the neighbour holds the version at which that starts, or has been sent it."""
+        return (
+            max(self._theirs.get(part.sum, 0), self._given.get(part.sum, 0), self.queued(part.sum))
+            >= part.stop - part.span
+        )
 
     @property
     def has_near(self) -> bool:
@@ -99,6 +109,7 @@ class SumSupply:
                 sent.append(item)
                 if told.get(item.sum, 0) < item.stop:
                     told[item.sum] = item.stop
+                self._given[item.sum] = item.stop
             elif room_bytes < min(_size(item), _LEAST_CUT_BYTES):
                 self._put_first(item)
                 break
@@ -137,7 +148,7 @@ class SumSupply:
         if end < order.end:
             self._put_first(Order(sum_, ask, transfer, end, order.end))
         elif end == transfer.size:
-            told[sum_] = max(told.get(sum_, 0), transfer.stop)
+            told[sum_], self._given[sum_] = max(told.get(sum_, 0), transfer.stop), transfer.stop
             if ask and transfer.stop > self._reached[sum_]:  # Or this is being sent again.
                 self._reached[sum_] = transfer.stop
                 if more := ledger.following(sum_, transfer.stop, transfer.stop):

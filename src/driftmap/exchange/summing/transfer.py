@@ -56,6 +56,10 @@ class Transfer:
         return cls.of(Difference(part.sum, part.stop - part.span, part.stop, part.data), part.origin)
 
     @property
+    def span(self) -> int:
+        return self.stop - self.start
+
+    @property
     def is_whole(self) -> bool:
         return len(self.data) == self.size
 
