@@ -37,6 +37,34 @@ def test_odometry_has_the_scale_error_and_the_gyro_bias_that_are_set(dimension):
     assert not shifts[1].truth().false
 
 
+@pytest.mark.parametrize("dimension", [2, 3])
+def test_a_forward_camera_sights_just_the_tags_ahead(dimension):
+    exact = {"noise__understated": 0, "dimension": dimension, "robots": 2}
+    every, ahead = (of_kind(x, Sighting) for x in (demo(**exact), demo(**exact, tags__field_of_view_rad=2)))
+    wanted = [(robot, m.pose, m.landmark, m.value) for robot, m in every if abs(m.value[1]) <= 1]
+    assert [(robot, m.pose, m.landmark, m.value) for robot, m in ahead] == wanted
+    assert 0 < len(ahead) < len(every) / 2
+
+
+@pytest.mark.parametrize("dimension", [2, 3])
+def test_steps_come_from_keyframes_that_are_as_far_apart_as_is_set(dimension):
+    shift = demo(
+        noise__understated=0, dimension=dimension, robots=2, rates__keyframe_m=1.5, rates__loading_s=10
+    )
+    group, steps = GROUPS[dimension], [m for robot, m in of_kind(shift, Odometry) if robot == 1]
+    path, (starts, ends) = (
+        shift.true_poses(1, np.arange(len(steps) + 1)),
+        np.array([(m.from_, m.to) for m in steps]).T,
+    )
+    errors = group.difference(group.between(path[starts], path[ends]), np.array([m.value for m in steps]))
+    assert errors == pytest.approx(0, abs=1e-6)
+    is_new = np.diff(starts) > 0
+    assert (starts[1:] == ends[:-1])[is_new].all() and (np.diff(starts) >= 0).all()
+    gaps_m = np.linalg.norm(np.diff(path[np.unique(starts), :dimension], axis=0), axis=1)
+    assert np.median(gaps_m) == pytest.approx(1.5, abs=0.1)
+    assert list(shift.measurements(1, 500))[:50] == list(shift.measurements(1))[500:550]
+
+
 def test_each_robot_draws_its_own_scale_error_and_gyro_bias():
     exact = {"noise__understated": 0, "robots": 60, "duration_s": 2}
     drawn = demo(**exact, noise__odometry_scale_spread=0.01, noise__heading_bias_spread=0.002)

@@ -79,6 +79,14 @@ class Routes:
         drive_s = along_m / self.speed_m_s[leg]
         return np.where(self.forward[leg], self.enter_s[leg] + drive_s, self.leave_s[leg] - drive_s)
 
+    def marked_s(self, robot: int, t: Floats, every_m: float) -> Floats:
+        """When that robot had last passed one of the marks that are so far apart along its route."""
+        legs = np.flatnonzero(self.robot == robot)
+        ways_m = np.append(0, self.mine.lengths_m[self.tunnel[legs]].cumsum()).repeat(2)[1:-1]
+        times_s = np.column_stack([self.enter_s[legs], self.leave_s[legs]]).ravel()
+        gone_m = np.interp(np.minimum(t, self.stop_s[robot]), times_s, ways_m)
+        return np.interp(gone_m // every_m * every_m, ways_m, times_s)
+
     def places(self, robot: Ints | int, t: Floats) -> tuple[Ints, Floats]:
         t = np.minimum(t, self.stop_s[robot])
         leg = self.leg_at(robot, t)

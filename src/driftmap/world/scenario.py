@@ -49,6 +49,7 @@ class MineSettings(Section, frozen=True):
 class TagSettings(Section, frozen=True):
     spacing_m: Annotated[float, Meta(ge=0.5, le=1e4)] = 8.0
     reach_m: Annotated[float, Meta(ge=3, le=200)] = 10.0
+    field_of_view_rad: Annotated[float, Meta(gt=0, le=6.3)] | None = None  # Unset, cameras look all round.
     untagged: Share = 0.0
     shuffled_ids: bool = False
     along: Literal["lines", "headings", "tunnels"] = "lines"  # A generated mine's always go by tunnel.
@@ -68,6 +69,7 @@ class RateSettings(Section, frozen=True):
         0.0  # At each stop of a haul cycle. With 0, they wander.
     )
     poses_per_s: Annotated[float, Meta(ge=0.1, le=200)] = 20.0
+    keyframe_m: Annotated[float, Meta(ge=0, le=1e4)] = 0.0  # With 0, each step is from the pose before.
     sightings: Share = 1.0  # The chance that a tag in view is sighted from a pose.
     closures_per_min: Annotated[float, Meta(ge=0, le=6000)] = 25.0
     in_pairs: bool | None = None  # Robots follow each other. Unset, they do if the closures need it.

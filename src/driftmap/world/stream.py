@@ -1,6 +1,6 @@
 """One robot's measurements, made a window at a time.
 
-A `Plan` says which measurements exist, and needs no geometry. Seeking a `seq` or listing the false
+A `Plan` says which measurements exist, and needs little geometry. Seeking a `seq` or listing the false
 measurements reads plans only; values are worked out for the windows that are really yielded.
 """
 
@@ -150,6 +150,12 @@ class Stream:
         rows, tag = world.tags.in_view(
             world.routes.mine.cell_at(*world.routes.places(self._robot, looks / self._hz))
         )
+        if field_rad := world.scenario.tags.field_of_view_rad:
+            ahead = self._group.to_local(
+                world.true_poses(self._robot, looks)[rows], world.tags.positions[tag]
+            )
+            is_seen = np.abs(np.arctan2(ahead[:, 1], ahead[:, 0])) <= field_rad / 2
+            rows, tag = rows[is_seen], tag[is_seen]
         pose = looks[rows]
         control = np.flatnonzero(world.tags.surveyed[tag])
         views = tag[control] * (world.planner.pose_count + 1) + pose[control]
@@ -216,17 +222,25 @@ class Stream:
     def _odometry(self, path: Floats, earliest: int, slips: Bools, seqs: Iterator[int]) -> list[Odometry]:
         group, poses, hz = self._group, earliest + np.arange(1, len(path)), self._hz
         sigma = self._sigma(group.dof, group.dim, self._noise.odometry_m, self._noise.odometry_rad)
-        steps, errors = group.between(path[:-1], path[1:]), self._errors(sigma, "odometry", poses)
+        starts, stands, rates = poses - 1, path[:-1], self._world.scenario.rates
+        if rates.keyframe_m:  # Each step then has the noise of all those from one keyframe to the next.
+            marked_s = self._world.routes.marked_s(self._robot, starts / hz, rates.keyframe_m)
+            starts = np.ceil(marked_s * hz).astype(np.int64).clip(0, starts)
+            stands = self._world.true_poses(self._robot, starts)
+            sigma = [x * max(rates.keyframe_m / rates.speed_m_s * hz, 1) ** 0.5 for x in sigma]
+        steps, errors = group.between(stands, path[1:]), self._errors(sigma, "odometry", poses)
         steps[:, : group.dim] *= self._scale
-        errors[:, -1] += self._bias_rad_s / hz
+        errors[:, -1] += self._bias_rad_s / hz * (poses - starts)
         if slips.any():  # The wheels spin, so the robot seems to go further ahead than it does.
             outliers, sides = self._world.scenario.outliers, self._chance.below(2, "slip side", poses[slips])
             errors[slips, 0] += outliers.slip_m
             errors[slips, -1] += outliers.slip_rad * (2 * sides - 1)
         values = group.retract(steps, errors)
         return [
-            Odometry(seq=seq, t=pose / hz, from_=pose - 1, to=pose, value=value, sigma=sigma)
-            for pose, value, seq in zip(poses.tolist(), _listed(values), seqs, strict=False)
+            Odometry(seq=seq, t=pose / hz, from_=start, to=pose, value=value, sigma=sigma)
+            for start, pose, value, seq in zip(
+                starts.tolist(), poses.tolist(), _listed(values), seqs, strict=False
+            )
         ]
 
     def _sightings(self, plan: Plan, stands: Floats, seqs: Iterator[int]) -> list[Sighting]:
