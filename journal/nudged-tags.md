@@ -60,15 +60,16 @@ That score holds the poses still and takes each axis alone, and gave 10 where th
 | the owner's odds are 10⁻³ (chosen) | 76 | 1 |
 | 10⁻² | 76 | 1 |
 
-That one has a single look of the new place, which is rejected. Its log is that of a mine in which the look is false and nothing has moved.
+That one has a single look of the new place, which is rejected. Its log is that of a mine in which the look is false and nothing has moved (`test_one_look_of_a_move`).
 
 **What is left** are moves with a central χ² of 27 to 32, which is at the central test's own limit (320012, 330010, 330047 and 330070). The owner sees 11 to 13 of that, and sums the looks. Later looks can then no longer add to it.
-Only keeping every look at a surveyed tag raw would mend those, and that would grow with the hours.
+Only keeping every look at a surveyed tag raw would mend those, and that would grow with the hours (`test_and_one_that_still_goes_unseen`).
 
 ## What it costs
 
 In three runs of eight robots (`underfold` twice, and `levels`), none of these tests fired in 1,201 pieces and 746 selections. The owner's two took 0.3% of the CPU.
 By their gates, sound sensors leave about one raw piece for each 10,000 tracks of a surveyed tag, or for each 250 that have at most 16 looks, and one for each million other tracks.
+The exact cut ran twice in 262 screenings of `underfold` with eight robots, and never fired. On a robot's disk from minute 15 of that mine, the judge's one test takes 3 ms of a solve, where the four took 8.
 A tag that has really moved keeps the path beside it raw, as larger moves did already.
 
 **Tests.** `test_a_move_that_a_central_test_would_see_is_disputed`, `test_a_surveyed_tag_covers_a_move_that_few_looks_show`, `test_and_one_that_a_sum_hides` and `test_and_one_that_only_all_the_later_looks_show`.

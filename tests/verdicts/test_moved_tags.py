@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.engines.clustered.fleet.test_small_moves import TAG, passes
-from tests.open_bugs import with_control
+from tests.open_bugs import open_bug, with_control
 from tests.verdicts.drawn.rigs import DrawnMine
 from tests.verdicts.drawn.trial import Trial
 from tests.verdicts.knocks import Knock
@@ -17,7 +17,7 @@ from tests.verdicts.mines import (
     cruise,
     there_and_back,
 )
-from tests.verdicts.told import Told, played
+from tests.verdicts.told import MISSED, Told, played
 
 
 def require_both_places(mine, tag):
@@ -115,6 +115,20 @@ def test_and_one_that_only_all_the_later_looks_show(seed):
     table = played(mine := seldom_seen(seed)).table
     for robot in 0, 1:
         Told(mine, table, robot).require_covered(6, tags=mine.tags_at(np.inf))
+
+
+@open_bug(MISSED, "a central test only just sees it, and the owner has summed the looks by then")
+@pytest.mark.parametrize("seed", [320012, 330070])
+def test_and_one_that_still_goes_unseen(seed):
+    played(mine := seldom_seen(seed)).require_covered(6, tags=mine.tags_at(np.inf))
+
+
+def test_one_look_of_a_move_gives_the_log_of_a_false_look():
+    """Nothing else depends on the move. The answers are right for the mine in which that look is false."""
+    told = played(mine := seldom_seen(340074))
+    [look] = (x for x in mine.of_kind("sighting") if x["landmark"] == 0 and x["t"] > mine.drive_s / 2)
+    assert [mine.measurements[robot][seq] for robot, seq in told.snapshot.evidence.rejected] == [look]
+    told.require_covered(6)
 
 
 @pytest.mark.parametrize(
