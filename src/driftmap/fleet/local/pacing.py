@@ -20,8 +20,9 @@ from driftmap.fleet.local.machine import Machine
 from driftmap.radio.relay import Relay
 
 LOOK_S = 0.5
+SMOOTHING = 0.3  # Or the worst of many machines would always be one that has had a bad moment.
 MOST_PULSES = 32  # At one look. A larger crew takes turns.
-MEAN_LAG_S, WORST_LAG_S, RELAY_LAG_S = 0.6, 30.0, 1.0
+MEAN_LAG_S, WORST_LAG_S, RELAY_LAG_S = 0.25, 30.0, 1.0
 CAUGHT_UP_S = 3.0
 GRACE_S, REAL_GRACE_S = 120.0, 30.0
 
@@ -53,17 +54,15 @@ class Gauge:
         """A pulse would make a fixed radio solve, and so they are left out."""
         machine, members = self._machine, self._machine.crew.members
         solvers = [robot for robot, member in members.items() if member.role != "relay"]
-        turns = itertools.cycle(solvers)
+        turns, usual_s = itertools.cycle(solvers), 0.0
         async with asyncio.TaskGroup() as calls:
             while machine.roll.is_steered:
                 asked_s = self._clock.now_s
                 await machine.airwaves.tell(Relay.apply, [])  # A relay that lags is slow to answer.
                 relays_s = self._clock.now_s - asked_s
                 lags_s = [lag_s for robot in solvers if (lag_s := self._lag_s(robot)) is not None] or [0.0]
-                strains = (
-                    typical_s(lags_s) / MEAN_LAG_S,
-                    max(lags_s) / WORST_LAG_S,
-                )
+                usual_s += SMOOTHING * (typical_s(lags_s) - usual_s)
+                strains = usual_s / MEAN_LAG_S, max(lags_s) / WORST_LAG_S
                 machine.roll.standing.strain = max(*strains, relays_s / RELAY_LAG_S)
                 for robot in itertools.islice(turns, min(len(solvers), MOST_PULSES)):
                     if (lag := self._lags.get(robot)) and lag.asked_s is None:
