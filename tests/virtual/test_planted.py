@@ -78,9 +78,9 @@ def count_a_shared_survey_twice(patch):
     """A claim is named after the robot that holds it, not by its content alone."""
     item_of = raw.item_of
 
-    def by_holder(owner, statement):
+    def by_holder(owner, statement, **rest):
         claim = statement.claim and replace(statement.claim, name=(*statement.claim.name, owner))
-        return item_of(owner, replace(statement, claim=claim))
+        return item_of(owner, replace(statement, claim=claim), **rest)
 
     patch.setattr(raw, "item_of", by_holder)
 
