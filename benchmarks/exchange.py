@@ -42,9 +42,14 @@ TERM, CLOSURE, ANSWER = range(3)
 SPENT = Counter()  # Over all robots: seconds of CPU, polls, and the bytes of each field of the frames.
 
 
+def padded(start, size):
+    """Like a real body, it does not deflate."""
+    return start + random.Random(start or None).randbytes(max(size - len(start), 0))
+
+
 def body_of(increments):
     """A sum grows ever more slowly, as the same landmarks are seen again."""
-    return increments.to_bytes(4).ljust(min(round(INCREMENT_BYTES * increments**0.72), 7000), b"\0")
+    return padded(increments.to_bytes(4), min(round(INCREMENT_BYTES * increments**0.72), 7000))
 
 
 def compose(earlier, runs):
@@ -137,7 +142,9 @@ class Shift(Network):
         stop = 0
         for _ in range(round(self.scale * APART_RECORDS * self.chance.expovariate(1))):
             first, stop = 20_000 + next(self.serial), stop + cells_of(RECORD_BYTES)
-            archive.put(Held(Record(robot, PATH_TOPIC, first, first, 0, bytes(RECORD_BYTES)), LIFE, stop))
+            archive.put(
+                Held(Record(robot, PATH_TOPIC, first, first, 0, padded(b"", RECORD_BYTES)), LIFE, stop)
+            )
             archive.advance((robot, LIFE), stop)
             self.unheld[robot, first] = {r for r in self.nodes if self.fragment[r] != self.fragment[robot]}
 
@@ -160,7 +167,7 @@ class Shift(Network):
     def say(self, sender, recipient, kind, size, name=None):
         name = name or next(self.serial).to_bytes(4)
         self.sent_s.setdefault(name, self.now_s)
-        self.send(Letter(sender, recipient, (bytes([kind]) + name).ljust(size)))
+        self.send(Letter(sender, recipient, padded(bytes([kind]) + name, size)))
 
     def send_term(self, robot):
         hops = self.nodes[robot].reach().hops
@@ -173,7 +180,7 @@ class Shift(Network):
         first = 20_000 + next(self.serial) if first is None else first
         self.revisions[robot, first] += 1
         self.unheld[robot, first] = set(self.nodes)
-        self.publish(Record(robot, topic, first, first, self.revisions[robot, first], bytes(size)))
+        self.publish(Record(robot, topic, first, first, self.revisions[robot, first], padded(b"", size)))
 
     def finish(self, robot, turn):
         """What a robot sends at each of three turns after the stop."""

@@ -258,3 +258,12 @@ def test_a_stream_is_fetched_elsewhere_when_its_feeder_fails(fault):
         measure(network, 3)
     measure(network, 5)
     assert network.all_hold(records)
+
+
+def test_a_backlog_of_small_records_that_are_alike_takes_fewer_bytes_than_their_bodies():
+    network = Network(2)
+    records = [Record(0, 0, i, i, 0, i.to_bytes(4) + b"much the same in each") for i in range(2000)]
+    network.publish(*records)
+    network.link(0, 1, loss=0.05)
+    network.run_until(lambda: network.all_hold(records), 30)
+    assert network.bytes_sent() < sum(len(each.body) for each in records)

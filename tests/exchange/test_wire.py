@@ -115,7 +115,7 @@ frames = st.lists(st.sampled_from(sorted(fields)), max_size=4).flatmap(
 )
 
 
-@given(st.lists(st.one_of(frames.map(msgspec.msgpack.encode), blobs), max_size=6))
+@given(st.lists(st.one_of(frames.map(msgspec.msgpack.encode), blobs, blobs.map(b"\xc1".__add__)), max_size=6))
 @settings(max_examples=200, derandomize=True, deadline=None)
 def test_nonsense_under_the_right_key_crashes_no_one(bodies):
     network, _ = talking_pair()

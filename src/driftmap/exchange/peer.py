@@ -28,7 +28,7 @@ from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.exchange.summing.offers import Offers
 from driftmap.exchange.summing.supply import SumSupply
 from driftmap.exchange.tempo import RELAY_SHARE
-from driftmap.exchange.wire import Frame, Summary, decode_frame, encode
+from driftmap.exchange.wire import Frame, Summary, decode_frame, deflated, encode
 
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.
@@ -405,8 +405,10 @@ class Peer:
         frame.queued = self.supply.fed_cells + self.sum_supply.fresh_bytes // CELL_BYTES
         if has_load:  # More often than the neighbour reads would gain little, and a leaf can wait longer.
             loader.small_s = now_s + (0.9 if tempo.hurried or self.is_relay else 1.9) * channel.their_nap_s
+        has_many_records = is_busy and ROOM_BYTES // 2 < len(frame.bodies) < 16 * len(frame.runs)
+        body = deflated(encode(frame)) if has_many_records else encode(frame)
         # One loss must not look like a link going down.
-        return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s, not is_busy)
+        return channel.seal(body, cargo, AT_ONCE if doubting else urgency, now_s, not is_busy)
 
     def _recover_lost(self) -> None:
         while self.channel.lost:
