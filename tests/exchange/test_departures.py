@@ -33,3 +33,21 @@ def test_an_offer_that_arrives_late_from_a_robot_that_has_gone_is_not_waited_for
     network.run(12)
     network.deliver((0, to, datagram) for _, to, datagram, _ in late if to == 1)
     network.run_until(lambda: network.nodes[1].in_sync and not network.nodes[1].lacking_bytes, 10)
+
+
+def test_nobody_agrees_on_a_dead_robot_with_a_neighbour_whose_engine_has_yet_to_hear_that_it_has_gone():
+    def step(robot):
+        network.nodes[robot].begin_step()
+        network.nodes[robot].end_step()
+        network.run(1)
+
+    network = Network(3, all_linked=True)
+    network.publish(Record(0, 1, 0, 0, 0, b"last words"))
+    network.run(5)
+    step(1), step(2)
+    network.kill(0)
+    network.run(20)
+    step(2)
+    assert network.nodes[2].reachable == {1, 2} and network.nodes[2].differs_on_absent
+    step(1)
+    assert not any(node.differs_on_absent for node in network.nodes.values())

@@ -21,12 +21,14 @@ class AbsentSources:
 
     def __init__(self, archive: MemoryArchive) -> None:
         self._archive, self._known = archive, list[Source]()
-        self._grounds: tuple[Set[int], int] | None = None
+        self.group: Set[int] = frozenset()
+        self._sources = 0
 
-    def review(self, reachable: Set[int]) -> tuple[list[Source], Digests]:
+    def review(self, group: Set[int]) -> tuple[list[Source], Digests]:
         prefixes, digests = self._archive.prefixes, self._archive.digests
-        if self._grounds != (grounds := (reachable, len(prefixes))):
-            self._grounds, self._known = grounds, sorted(x for x in prefixes if x[0] not in reachable)
+        if (self.group, self._sources) != (group, len(prefixes)):
+            self._sources, self._known = len(prefixes), sorted(x for x in prefixes if x[0] not in group)
+        self.group = group
         sources = [*filter(prefixes.get, self._known)]
         held = sources, [*map(prefixes.get, sources)]
         return sources, (
