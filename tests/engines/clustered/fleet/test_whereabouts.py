@@ -102,6 +102,10 @@ def test_a_report_is_at_the_batch_for_a_holder_of_later_path_that_has_heard_no_o
     assert State.from_bytes(heard[0], with_where=True).where.steady
 
 
+def test_one_beside_a_tag_that_has_moved_since_it_was_summed_is_at_the_batch():
+    require_no_violation(AIMS["any"](5521003))
+
+
 def test_one_that_overtakes_a_short_last_piece_is_no_tighter_than_the_path_before_that():
     require_no_violation(AIMS["second-lives"](27003017))
 
