@@ -42,8 +42,8 @@ Pieces leave as early as before, and a query still takes in everything first. An
 
 Two real fleets of 24 ran side by side, with the rule forced on in one. Steps fell from 1.28 to 0.82 a second, and CPU from 28.5 to 27.4 ms. A step costs nearly twice as much among 400, so I expect 2 ms there.
 A first such pair, of 34 robots, showed no difference in CPU. Their small maps were solved every 10 s, and I had not counted their steps. It is on only in fleets of more than 32, whose steps are the dear ones.
-An earlier trial of the idea lost a force in one fault schedule. So the search was run with a large fleet's rules forced on, and broke no promise in 60 fresh schedules.
-24 of them had the heal's rule and pauses announced at random too. The search's own fleets are small, so it doesn't otherwise try these rules.
+An earlier trial of the idea lost a force in one fault schedule. So the search was run with a large fleet's rules forced on, and broke no promise in 72 fresh schedules.
+Half of them had the heal's rule and pauses announced at random too. The search's own fleets are small, so it doesn't otherwise try these rules.
 
 ## No solve that is in vain
 
