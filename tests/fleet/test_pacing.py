@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from driftmap.fleet import needs
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.governor import Governor
 from driftmap.fleet.local.logbook import Entry, Logbook
@@ -24,13 +25,13 @@ real_s = test_clock.real_s
 
 @pytest.mark.parametrize("capacities", [(10, 3), (2, 0.5), (0.5, 20)])
 def test_the_speed_finds_what_the_cores_can_do_and_follows_when_that_changes(capacities):
-    """The fleet works off `capacity` seconds of the shift in a real one, and lags more as it nears that."""
+    """The fleet works off `capacity` seconds of the shift in a real one, and lags as real robots do."""
     governor, speed, piled_s, draw = Governor(), 2.0, 0.0, random.Random(1)
     for capacity in capacities:
         speeds, lags_s = [], []
         for _ in range(400):
             piled_s = max(piled_s + speed - capacity, 0.0)
-            lags_s.append(piled_s + 0.2 + 0.6 * (speed / capacity) ** 2 * draw.uniform(0.5, 1.5))
+            lags_s.append(piled_s + 0.5 * (speed / capacity) ** 6 * draw.uniform(0.5, 1.5))
             speeds.append(speed := governor.next_speed(speed, lags_s[-1] / MEAN_LAG_S))
         assert 0.6 * capacity < sum(speeds[200:]) / 200 < 1.01 * capacity and max(lags_s[200:]) < 15
 
@@ -124,3 +125,21 @@ def test_a_machine_that_returns_finds_the_links_without_playing_their_past(at_s)
         return {pair for pair, event in last.items() if event.up}
 
     assert up(shift.links(at_s)) == up(shift.links()) != set()
+
+
+@pytest.mark.parametrize(
+    ("free_gb", "is_leading", "desks"),
+    [(33, False, 5), (33, True, 5), (24, True, 2), (1, False, 1), (99, True, 5)],
+)
+def test_the_audit_of_a_whole_shift_has_no_more_processes_than_help_and_fit(
+    monkeypatch, free_gb, is_leading, desks
+):
+    monkeypatch.setattr(needs, "core_count", lambda: 8)
+    monkeypatch.setattr(needs.psutil, "virtual_memory", lambda: SimpleNamespace(available=free_gb * 1e9))
+
+    def measurements(robot):
+        return (SimpleNamespace(t=seq / 70) for seq in range(2_000_000))
+
+    source = SimpleNamespace(robots=range(400), duration_s=28_800, measurements=measurements)
+    job = SimpleNamespace(index=0, source=source, layout=SimpleNamespace(robots_on=[range(10)]))
+    assert needs.desk_count(job, is_leading) == desks

@@ -1,9 +1,9 @@
 """`--speed max`: how hard the clock presses this machine.
 
-A robot's lag is how far its feed and its engine are behind the clock, in seconds of the shift. A strain of 1
-is as much lag as is wanted. A robot that catches up after a fault must not hold the fleet back, and may need
-the shift's time to pass, as when it fetches the map. So it counts only if it has long been losing ground.
-See journal/steered-clock.md.
+A robot's lag is how far its feed and its engine are behind their turns, in seconds of the shift. A strain
+of 1 is as much lag as is wanted. A robot that catches up after a fault must not hold the fleet back, and
+may need the shift's time to pass, as when it fetches the map. So it counts only if it has long been losing
+ground. See journal/steered-clock.md.
 """
 
 import asyncio
@@ -18,11 +18,12 @@ from driftmap.fleet.auditing.watch import Asker
 from driftmap.fleet.local.feeding import STALL_S
 from driftmap.fleet.local.machine import Machine
 from driftmap.radio.relay import Relay
+from driftmap.robot.front import STEP_GAP_S
 
 LOOK_S = 0.5
 SMOOTHING = 0.3  # Or the worst of many machines would always be one that has had a bad moment.
 MOST_PULSES = 32  # At one look. A larger crew takes turns.
-MEAN_LAG_S, WORST_LAG_S, RELAY_LAG_S = 0.25, 30.0, 1.0
+MEAN_LAG_S, WORST_LAG_S, RELAY_LAG_S = 0.2, 30.0, 1.0
 CAUGHT_UP_S = 3.0
 GRACE_S, REAL_GRACE_S = 120.0, 30.0
 
@@ -72,7 +73,7 @@ class Gauge:
 
     async def _ask(self, robot: int, lag: _Lag) -> None:
         if (pulse := await self._asker.pulse(robot)) and lag.asked_s is not None:
-            lag.engine_s = pulse.backlog_s + self._clock.now_s - lag.asked_s
+            lag.engine_s = max(pulse.backlog_s - STEP_GAP_S, 0.0) + self._clock.now_s - lag.asked_s
         lag.asked_s = None
 
     def _lag_s(self, robot: int) -> float | None:
