@@ -29,13 +29,14 @@ In each, an *oracle* that has all the data and is told the kind of fault saw it,
 
 ## What it costs sound robots
 
-Nothing that we could measure. Of 400 robots of `underfold` over 100 s, none is ever sure of an error and 13 have a share, before and after. Their statistics have a sigma of 0.96 to 1.05, as they had.
+Little. Of 400 robots of `underfold` over 100 s, none is ever sure of an error and 13 have a share, before and after. Their statistics have a sigma of 0.96 to 1.05, as they had.
 None of 1,200 seems late. By reckoning, about one look in 10,000 will, which floods some ten bytes and widens that robot's poses by about 2 cm along its way until later fits drop it. The fits take as long as they did.
 
 ## What was tried, and wrong guesses
 
 - We expected the lag's loss to be in the speeds near a stop. The true speeds gain only 0.11 sigma, and the fitted steps in place of their mean gain nothing.
-- We expected cause 1 to have hidden false alarms too, so that the odds would have to fall. In the main job's dense fits it had hardly acted.
+- Cause 1 had hidden false alarms too. We looked for that in the main job's fits, found the same sigma, and left the gate. But it acts only in the tail: a sound log of the suite then drew 3.8 sigma in its first 240 poses, and its sum was 1.2 times too wide for good.
+  A robot is now sure at a chance of 0.7, where it was a half, which is about 4.0 sigma. Of 600 biased drives it is then sure of all 221 that the oracle sees, and of 52 more.
 - A lag that is covered in private, by a share, would flood nothing. But peers and the quick pose go by the published one, so a robot would give two answers. It was not built.
 
 **Tests.** `test_sums_cover_a_bias_that_the_log_shows`, `test_a_lag_that_a_narrow_view_nearly_shows`, `test_the_long_step_of_a_stop` and `tests/verdicts/test_lasting_noise.py`.
