@@ -6,7 +6,7 @@ from scipy.signal import lfilter
 
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_calibration import converged
-from tests.open_bugs import open_bug, open_bug_with_control, with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import (
     Camera,
     Mine,
@@ -67,13 +67,7 @@ def test_cautious_odometry_gives_a_sound_camera_no_lag(trigger):
         pytest.param(3, 2, 1.03, id="the strain passes for moves"),
         pytest.param(1, 3, 1.06, id="in space", marks=pytest.mark.long),
         pytest.param(2, 3, 1.06, id="raw path buckles too", marks=pytest.mark.long),
-        pytest.param(
-            2,
-            3,
-            1.1,
-            id="a tenth",
-            marks=[pytest.mark.long, open_bug("it is settled off the batch", "raw path has no fourth order")],
-        ),
+        pytest.param(2, 3, 1.1, id="a tenth", marks=pytest.mark.long),
         pytest.param(1, 3, 1.0, id="control", marks=pytest.mark.long),
     ],
 )
