@@ -46,27 +46,34 @@ On new ground at 1.2 m/s, such a robot floods about 0.6 MB an hour in the plane,
 
 ## Left open
 
-- In space, with tags 10% too small, the worst seed is 13 mm and 1.8 mrad off, where it was 64 mm with plain raw path. The other two are within 0.8 mm. See below.
+- In space, with tags 10% too small, one seed of five has a tag 7.7 sigma from the truth. Its tunnel buckles by 2 m, and the cover of a stretch is linear.
+- A piece whose owner is gone stays as it was expanded.
 - With steps of 20 cm and an error of 6%, no pass is ever summed. An older test refuses those pieces, as it did before.
 - A scale that wheels and camera share shows in no log, so that path is summed as before.
 
-### The 13 mm
+## A buckled tunnel left 13 mm
 
-That seed's surveys are nearly in line, and the batch solution buckles by 2 m out of the tunnel's plane, with its surveys 100 to 210 sigma off. The robots miss 0.6% of that bulge. Their pieces have about ten steps, and the median one is strained by 25 sigma.
+In space, with tags 10% too small, one seed of three was 13 mm and 1.8 mrad off. Its surveys are nearly in line, and the batch solution buckles by 2 m out of the tunnel's plane, with its surveys 100 to 210 sigma off. The robots missed 0.6% of that bulge. Their pieces have about ten steps, and the median one is strained by 25 sigma.
 
 | tried on that seed | mm | raw records |
 | --- | --- | --- |
-| as it is | 12.8 | 194 |
+| as it was | 12.8 | 194 |
 | a long piece's trial stricter by the square, or by the cube | 12.4 | 214 |
 | and a short piece's stricter too | 12.4 | 214 |
 | six more bits in each root | 12.8 | 195 |
 | each piece expanded at a shape that is 35% of the way to the wheels' lengths | 15.0 | 214 |
 | trials 25 and 125 times as strict, for long and short pieces | not finished after five times the CPU | |
 
-So it is not rounding, and shorter pieces hardly help. No shape suits every piece either, since the strain is mostly sideways, and differs from tag to tag. We take the error to be the fourth order of range and bearing in a piece's Cartesian
-coordinates, which doesn't fall with its length. That was not shown. Two designs would remove it, and neither is built:
+We guessed that every piece added a little. So we expanded each one again at the believed shape, in turn, and solved. All 189 together moved the map onto the batch, and four of them did all but 0.6 mm of that.
+Each of the four has a far tag that is 10 to 16% of its range from where the piece put it. No trial can foresee which those will be, but the owner's belief shows them.
 
-- The owner expands a piece again at the shape that its belief gives it, if that is far from the first. `expanded_at` can do so, but each change floods, and moves the belief again.
-- Each holder restates a short piece's third order over its tags' ranges and bearings. That changes no format, but would be worse for a camera that gives positions.
+| the owner issues such a piece again | seeds 1, 2 and 4, mm | outcome |
+| --- | --- | --- |
+| never | 0.8, 12.8, not run | |
+| as single measurements | 0.7, 0.8, 0.7 | Their strain passes for noise, so sigmas are 50 to 70 times the batch's, where they were 4 |
+| at the believed shape, once | 4.0, 2.0, 9.1 | Its belief may still lack a peer's path |
+| **at the believed shape, whenever a tag is a tenth of its range off again** | 4.0, 2.0, 2.9 | Chosen, with at most six tries in a life. Fresh seeds 5 and 6 have 2.1 and 2.3 |
+
+Only a robot whose wheels and camera surely disagree by more than a sum bears looks for such pieces, so no other solve pays. Each try replaces one record, and nothing more is kept.
 
 **Tests.** `test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution` and `test_its_path_is_summed_once_earlier_passes_hold_the_ground`.
