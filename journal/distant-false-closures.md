@@ -23,7 +23,8 @@ After `halves`, 804 such asks and 718 answers shared the cut with the backlog. O
 Every robot already hears each other's reports, which name the tags beside a pose. It keeps one every 40 s, as bytes, and 24 for each robot: about 1 MB for 400.
 Between a report and the named pose the peer has gone at most 20 m/s, and it sees at most 100 m. If that ball misses the owner's, the closure is rejected. Otherwise the peer is asked as before.
 
-- Pose ids become time by the slowest rate between the peer's own reports. So no two clocks are compared, and a leap in the ids only makes the ball larger. With keyframes by distance the bound holds too, since it scales with the true step.
+- The named pose may be at any time between the two reports around it. Beyond the newest, it takes the latest of three bounds: the closure's `t`, when that was stored, and the slowest rate of pose ids in the peer's reports.
+  My first version went by that rate alone, which decides a little more. A second reader broke it with a vehicle that is carried 2 km in 300 s with no poses: the rate spread those 300 s over 600 poses, and a true closure was rejected.
 - The owner's own ball comes from its tags in view or, if its last solve lacks them, from its own reports. So the rule never costs a solve.
 - A ball goes round at least two tags, since one may have been moved.
 - A false prior can keep two paths apart on a map that is minutes old. So a peer is asked if any sum of these tags has its path.
@@ -34,8 +35,9 @@ I had feared that 20 m/s would decide too few, and that the newest poses would n
 | | asked, of 45 | the furthest peer that is asked, hops: median, 90% |
 | --- | --- | --- |
 | before | 45 | 28 |
-| 20 m/s, with a report every 45 s | 6.2, nearly all within three hops | 3, 3 |
-| 12 m/s | 6.1 to 6.4 | 3, 3 |
+| 20 m/s, with a report every 45 s, by the rate of pose ids (as in the traced runs) | 6.2, nearly all within three hops | 3, 3 |
+| the same with 12 m/s | 6.1 to 6.4 | 3, 3 |
+| **20 m/s, and any time between two reports** | 7.8 | 4, 6 |
 
 ## What it doesn't do
 

@@ -7,8 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.closures import asking
-from driftmap.engines.clustered.closures.tracks import SIGHT_M, Tracks
+from driftmap.engines.clustered.closures.tracks import SIGHT_M, TOP_SPEED_M_S, Moment, Tracks
 from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.wire.rounding import TICKS_PER_S
 from driftmap.engines.clustered.wire.states import State, span_of
 from driftmap.engines.clustered.wire.whereabouts import Whereabouts
 from driftmap.geometry import GROUPS
@@ -83,9 +84,28 @@ def test_so_is_one_that_a_false_prior_puts_far_away():
     assert played(2, log_of(2, PEER, 2000, 0), 700) == (False, True)
 
 
-def test_a_leap_in_a_robots_pose_ids_does_not_shrink_its_reach():
+def radii_m(reports, pose, by=None, life=7):
     tracks = Tracks()
-    for t, pose in (45, 900), (90, 1800), (135, 10**6):
-        tracks.add(PEER, span_of(7), t, State({}, shift_s=t, where=Whereabouts(pose, t, 0)).to_bytes())
-    assert min(x.radius_m for x in tracks.around(PEER, 7, 10**6 + 600, True)) == pytest.approx(SIGHT_M + 600)
-    assert tracks.around(PEER, 8, 900, True) == []
+    for t, reported in reports:
+        where = Whereabouts(reported, t, t * TICKS_PER_S)
+        tracks.add(PEER, span_of(7), t, State({}, shift_s=t, where=where).to_bytes())
+    return [x.radius_m - SIGHT_M for x in tracks.around(PEER, life, pose, by)]
+
+
+def test_a_leap_in_a_robots_pose_ids_does_not_shrink_its_reach():
+    reports = (45, 900), (90, 1800), (135, 10**6)
+    assert min(radii_m(reports, 10**6 + 600, Moment(0, 0))) == pytest.approx(600)
+    assert radii_m(reports, 900, life=8) == []
+
+
+@pytest.mark.parametrize(
+    ("reports", "by"),
+    [
+        ([(45, 900), (90, 1800), (435, 2700)], None),
+        ([(45, 900), (90, 1800)], Moment(391, 0)),
+        ([(45, 900), (90, 1800)], Moment(0, 391)),
+    ],
+    ids=["between two reports", "since, by the closure's t", "since, by the wall clocks"],
+)
+def test_nor_does_a_ride_of_five_minutes_with_no_poses(reports, by):
+    assert radii_m(reports, 1820, by)[1] >= 300 * TOP_SPEED_M_S

@@ -2,7 +2,7 @@
 
 A false closure may name any robot. Its ask and the answer take seconds, and after a stop the whole fleet
 waits for them. But a report names tags near one pose, and a vehicle gets only so far from there by another.
-Pose ids are turned into time by the slowest rate in that robot's own reports, so no two clocks are compared.
+That pose may be at any time between the reports around it, since a vehicle may be carried with no poses.
 """
 
 from collections import deque
@@ -23,6 +23,13 @@ class Vicinity(NamedTuple):
 
     tags: Ints
     radius_m: float
+
+
+class Moment(NamedTuple):
+    """Of a closure: its own time, and when it was stored."""
+
+    t: float
+    taken_s: float
 
 
 class _Track:
@@ -47,19 +54,27 @@ class Tracks:
             track.kept_s = shift_s
             track.bodies.append(body)
 
-    def around(self, robot: int, life: int | None, pose: int, may_be_later: bool) -> list[Vicinity]:
-        """One for each report. `may_be_later`: whether that pose may lie beyond the newest."""
+    def around(self, robot: int, life: int | None, pose: int, by: Moment | None) -> list[Vicinity]:
+        """One for each report. A pose beyond the newest gets none, unless it was made `by` some moment."""
         if life is None or not (track := self._of.get(robot)) or track.span != span_of(life):
             return []
         states = (State.from_bytes(body, with_where=True) for body in (*track.bodies, track.newest))
         words = sorted({x.where.pose: x.where for x in states if x.where}.values())
         paces_s = [(later.t - word.t) / (later.pose - word.pose) for word, later in pairwise(words)]
-        if min(paces_s, default=0) <= 0 or (pose > words[-1].pose and not may_be_later):
+        if min(paces_s, default=0) <= 0 or (pose > words[-1].pose and not by):
             return []
-        pace_m = TOP_SPEED_M_S * max(paces_s)
-        return [
-            Vicinity(
-                np.array(word.tags[: len(word.seen)], np.int64), SIGHT_M + pace_m * abs(pose - word.pose)
+        first, last = words[0], words[-1]
+        from_s = max((x.t for x in words if x.pose <= pose), default=None)
+        until_s = min((x.t for x in words if x.pose >= pose), default=None)
+        if from_s is None:
+            from_s = min(0.0, first.t - max(paces_s) * (first.pose - pose))
+        if until_s is None:  # Whichever clock allows most, since the two robots' need not agree.
+            assert by
+            until_s = last.t + max(
+                max(paces_s) * (pose - last.pose), by.t - last.t, by.taken_s - last.taken_s
             )
-            for word in words
+        spans_s = (max(until_s - word.t, word.t - from_s) for word in words)
+        return [
+            Vicinity(np.array(word.tags[: len(word.seen)], np.int64), SIGHT_M + TOP_SPEED_M_S * span_s)
+            for word, span_s in zip(words, spans_s, strict=True)
         ]
