@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from driftmap.exchange import MemoryArchive
 from driftmap.model.messages import Letter
 from tests.exchange.network import Network
 from tests.exchange.test_records import measure, record
@@ -109,3 +110,27 @@ def test_a_long_handshake_on_a_quick_link_holds_nothing_up(seed, dies):
         assert network.nodes[0].reachable == {0}
     else:
         network.run_until(lambda: network.all_hold([news]), 8)
+
+
+@pytest.mark.parametrize(
+    "seed", [*range(2), *(pytest.param(x, marks=pytest.mark.long) for x in range(2, 20))]
+)
+def test_a_large_group_agrees_after_splits_and_lost_disks_though_few_links_carry_offers(seed):
+    network, chance, records = Network(32, seed=seed), random.Random(seed), []
+    pairs = [(a, b) for a, b in itertools.combinations(range(32), 2) if b - a <= 4]
+    for turn in range(12):
+        cut = chance.choice([0, 0, 3, 16])
+        for a, b in pairs:
+            network.link(a, b, up=not a < cut <= b and chance.random() > 0.2, loss=0.1, reorder=0.05)
+        if turn % 4 == 3:
+            network.start(chance.randrange(16, 32), MemoryArchive())
+        for _ in range(4):
+            for robot in chance.sample(range(16), 6):
+                network.append(robot, robot, chance.randbytes(chance.choice([20, 60, 900])))
+                records.append(record(robot, len(records), 60))
+                network.publish(records[-1])
+            measure(network, 0.5) if turn % 3 else network.run(0.5)
+    for a, b in pairs:
+        network.link(a, b, loss=0.1)
+    network.run_until(lambda: agree(network) and network.all_hold(records), 20)
+    network.run_until(lambda: all(x.in_sync and not x.lacking_bytes for x in network.nodes.values()), 5)
