@@ -19,7 +19,16 @@ A *chain* is the same tape on 100 robots in one tunnel of 26 hops, with the heal
 | after the stop: datagrams; wake-ups; kB; CPU, ms | 476; 110; 149; 219 | 359; 99; 131; 165 |
 | holds all, of which the last is sent at 6.4 s: median, 90%, last, s | 11.2, 13.1, 15.0 | 10.3, 12.3, 13.6 |
 
-HALVES
+Another draw of the losses gave 369 datagrams, and 9.9, 11.5 and 13.3 s. Halves that were apart from the start (seed 60411) gain less. The last column is another draw, with deflation too:
+
+| a robot, after halves rejoin | before | after | |
+| --- | --- | --- | --- |
+| datagrams | 1,275 | 1,196 | 1,191 |
+| holds the other half's sums: median, last, s | 20.0, 41.0 | 16.5, 32.0 | 17.0, 31.0 |
+| holds all: median, 90%, last, s | 22.6, 26.8, 40.7 | 22.2, 26.6, 37.3 | 21.7, 26.7, 36.6 |
+| the tightest link is busy, s | 26.2 | 27.4 | 27.7 |
+
+That link carries a little more, as sums that go first are followed by more increments. The last robot is another one, far from the heal.
 
 **The aims of 200 ms, 3.5 kB a second and 18 s for halves are missed,** and the last two can't be met by the transport. In mid-shift the engines' own bodies and letters are 3.5 kB a second.
 
@@ -71,7 +80,8 @@ Each follower saw a gap, took it for a lost datagram, and waited out its grace b
 | trial | result |
 | --- | --- |
 | [A backbone](backbone.patch): links cost more the higher their ends' hashes, so that all trees use the same third of the robots | 15 datagrams a second in place of 20, and 370 in place of 420 after the stop. But paths are a quarter longer, one robot feeds 20 others, and the last held all at 15.8 s, not 12.8 |
-| The same, with relays that nap 0.125 s | no fewer datagrams, and 19.8 s |
+| The same, with relays that nap 0.125 s | no fewer datagrams, and 19.8 s. The fault above may have caused both tails |
+| The backbone again, after all the changes | In mid-shift 13.6 datagrams in place of 17.6, and 4.5 ms in place of 6.5. After the stop 290 in place of 359, but the median robot holds all 1.3 s later, and the last 1 s. It would pay where mid-shift CPU matters more than settling |
 | [Feeders shared out](feeders-shared-out.patch), so that no link brings over 45% of the sources | On paper it halves the worst load on the way to nine robots in ten. Delays went from 2.6 s to 2.4, for 12% more datagrams |
 | [A heal's backlog pushed down the trees](backlog-down-trees.patch) | The last link filled 3 s sooner, and then carried as much twice, as pushes and asks crossed. With 400 robots: the same 31 s, and 1,400 datagrams in place of 1,080 |
 | The same with long queues, and hardly any asks | 34.9 s in place of 32.4 |
