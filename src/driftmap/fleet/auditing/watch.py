@@ -225,6 +225,7 @@ class Watch:
         while True:
             polled_s = self._clock.now_s
             if pulse := await self._asker.pulse(robot, patience_s):
+                polled_s = self._clock.now_s if patience_s else polled_s  # A held one speaks of its end.
                 (self.settled.add if pulse.settled else self.settled.discard)(robot)
                 self.backlog_s = max(self.backlog_s, pulse.backlog_s)
                 if pulse.settled and pulse.belief_version == version:
