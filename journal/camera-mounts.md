@@ -73,10 +73,10 @@ Only a robot in 3D whose own fits leave its roll open does either. The nine that
 
 With a narrow camera that looks seldom, we took half a degree for a mount that went unseen. Mostly the oracle misses that too. But at 0.9 to 1° it saw 49 of 81, and the robot took 40 of those for a gyro's bias.
 The map was covered, since the two bend it alike, but headings were up to 5.8 sigma off. The estimate always has the wheels' scale and the gyro's bias, and a mount had to pay its whole price on top of those.
-It is now taken if it is likelier than not, with or without them. The worst that we played is then 4.6 sigma, and 56 of the 81 find their mount, for 10.
+It is now taken if it is likelier than not, with or without them. The worst that we played is then 4.6 sigma, and 52 of the 81 find their mount, for 10.
 
 A first span among sparse tags then gave one robot of a test a mount of 1.8 sigma, which stayed, and made error bars 1.5 times their need. So a mount is now withdrawn once the fits are 220 times likelier without it.
-Of 300 robots with drawn errors of wheels and gyro, 100 of them from `deep`, none ever shows a mount. Taking it from a chance of a quarter gained little: 64 found, and a worst of under 4.
+Of 300 robots with drawn errors of wheels and gyro, 100 of them from `deep`, none ever shows a mount. Taking it from a chance of a quarter gained little: 64 found for 56, before the gate was raised, and a worst of under 4.
 
 ## Means that were 26 mm off
 
