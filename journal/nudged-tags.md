@@ -62,6 +62,8 @@ That score holds the poses still and takes each axis alone, and gave 10 where th
 
 That one has a single look of the new place, which is rejected. Its log is that of a mine in which the look is false and nothing has moved (`test_one_look_of_a_move`).
 
+At first the test moved a sum without the term that a receipt takes out of it. The two pull against each other, so a sound tag seemed to have moved, and error bars were five times too wide (schedule 60426 of `second-lives`). They now move together.
+
 **What is left** are moves with a central χ² of 27 to 32, which is at the central test's own limit (320012, 330010, 330047 and 330070). The owner sees 11 to 13 of that, and sums the looks. Later looks can then no longer add to it.
 Only keeping every look at a surveyed tag raw would mend those, and that would grow with the hours (`test_and_one_that_still_goes_unseen`).
 
