@@ -73,7 +73,8 @@ The logbook keeps acknowledgements, mid-shift answers, cuts, bytes and minutes. 
 | the leader counts what a returned machine's robots had been fed | 6 s a robot, so 240 s for a tenth of the fleet | nothing: the feeder knows |
 | 11.5 million acknowledgements at the leader | tuples, over 1 GB by count | 184 MB |
 
-The first would have ended the run: five desks on a machine of 32 GiB. The estimate of the odometry's noise factorised a robot's whole log with no dropping. It now takes the first 40,000 poses.
+The first would have ended the run: five desks on a machine of 32 GiB. The estimate of the odometry's noise factorised a robot's whole log with no dropping. It now takes 40,000 poses, in stretches of 1,000 all along the log.
+We first took the first 40,000, and a second reader saw that wheels which were rough only then would excuse a whole shift.
 A machine also has no more desks than its free memory holds, and no more than shorten a round: five for ten robots on eight cores.
 
 For 400 robots on 40 machines, each desk has two robots. **This is a count, and has not been run:**

@@ -1,4 +1,4 @@
-"""The audit judges a long log's odometry on its first poses, since the whole log's factor is too large."""
+"""The audit judges a long log's odometry on stretches of it, since the whole log's factor is too large."""
 
 import numpy as np
 import pytest
@@ -12,7 +12,7 @@ from driftmap.model.beliefs import Evidence
 
 
 @pytest.mark.parametrize("understated", [1, 3])
-def test_the_first_poses_show_the_noise_that_the_whole_log_does(monkeypatch, understated):
+def test_the_stretches_show_the_noise_that_the_whole_log_does(monkeypatch, understated):
     settings = {"duration_s": "80", "noise.understated": str(understated), "rates.closures_per_min": "0"}
     source, none = open_source("demo", robots=1, seed=4, overrides=settings), np.empty((0, 2), np.int64)
     log = read_log(0, source.measurements(0), 10**6)
@@ -22,6 +22,7 @@ def test_the_first_poses_show_the_noise_that_the_whole_log_does(monkeypatch, und
     whole, scale = calibration._costs(problem, solution.state)
 
     monkeypatch.setattr(calibration, "_MOST_POSES", 600)
+    monkeypatch.setattr(calibration, "_STRETCH", 100)
     first, first_scale = calibration._costs(problem, solution.state)
 
     assert first[0] < whole[0] / 2 and np.argmin(first) == np.argmin(whole)

@@ -223,3 +223,10 @@ def test_the_report_tells_of_a_stop_and_times_no_settling_across_one(world, in_s
     assert (
         "machine 2 was stopped" in table(report) and Report.from_json(report.to_json()).stops[0].machine == 2
     )
+
+
+@pytest.mark.parametrize(("unwatched_s", "held", "settle_s"), [(5.0, True, 1.0), (100.0, None, None)])
+def test_a_settling_that_nobody_watched_is_not_timed(world, unwatched_s, held, settle_s):
+    timed = [Answer(s.robot, 101, 101, s) for s in world.answers()]
+    report = audit(run_of(world, timed, unwatched_s=unwatched_s))
+    assert (report.promises[3].held, report.settling.settle_s) == (held, settle_s)

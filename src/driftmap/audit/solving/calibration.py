@@ -33,7 +33,8 @@ _ALIKE = 0.58  # So many residuals have the sign of the one before, at a correla
 _CLOSED = 0.01  # Of the gaps' χ².
 _SAMPLES, _NOISES = 16, 64  # Of θ, and of noise that is not stated.
 _VARIANCES = 2.0 ** np.arange(12)  # Of the steps, over the stated.
-_MOST_POSES = 40_000  # The steps' variance is judged on so many. A shift's factor would take over 10 GB.
+# The steps' variance is judged on so many poses, in stretches all along a log: a shift's factor takes 10 GB.
+_MOST_POSES, _STRETCH = 40_000, 1000
 _RIDGE = 1e-4  # It holds whatever a robot's own steps and sightings leave free.
 
 
@@ -247,15 +248,12 @@ def _costs(problem: Problem, state: Floats) -> tuple[list[float], float]:
     """In χ², of each of the steps' variances until one is ruled out; and all noise's scale at the best."""
     free = problem.unknowns()
     if (first_landmark := problem.variables.first_landmark) > _MOST_POSES:
-        is_kept = ~((np.arange(len(state)) > _MOST_POSES) & (np.arange(len(state)) < first_landmark))
+        numbers, stride = np.arange(len(state)), -(-first_landmark // _MOST_POSES)
+        is_kept = (numbers // _STRETCH % stride == 0) | (numbers >= first_landmark)
         factors = [some for f in problem.factors if len(some := f.where(is_kept[f.a] & is_kept[f.b]))]
         problem = replace(problem, factors=factors)
-        free = (
-            free
-            & np.isin(np.arange(len(state)), np.concatenate([[], *(np.r_[f.a, f.b] for f in factors)]))[
-                :, None
-            ]
-        )
+        named = np.concatenate([[], *(np.r_[f.a, f.b] for f in factors)])
+        free &= np.isin(numbers, named)[:, None]
     if (redundancy := problem.rows() - int(free.sum())) <= 0:
         return [], 1.0
     normal, factorise = Normal(problem, columns := columns_of(free)), Factoriser(columns)
