@@ -36,3 +36,8 @@ But two things make today's figure smaller than an earlier one would be for the 
 | peers have lists of addresses; the test of a followed name is rewritten | accepted. The new test also follows a name through two changes |
 | `query` need not offer calls that have a body | accepted. The only new one is `/v1/clearance` |
 | the test of described calls leaves out `/v1/clearance` | accepted. The test of its answer needs Chromium, so without one only its refusals are tested |
+
+## What followed
+
+The authors answered, and we read the changes. The manual now gives both facts about the settle time, which lifts the refusal. A held pulse is dated at its end.
+The noise is judged on stretches all along a log, so no one half hour excuses a shift. Its author says that the unwatched settling now has a test.
