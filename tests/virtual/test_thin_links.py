@@ -10,6 +10,10 @@ def test_closures_that_are_too_strong_for_terms_do_not_wait_for_their_pulls_to_b
     require_no_violation(ALL_STRONG)
 
 
-@open_violation("converges", r"robot \d lacks its own closure", "each round of their letters fills the link")
+@open_violation(
+    "converges",
+    r"robot \d lacks .* closure .* has not yet joined it to its other end",
+    "each round of their letters fills the link",
+)
 def test_a_crowd_of_weaker_closures_is_agreed_over_a_thin_link_in_time():
     require_no_violation(MIXED)
