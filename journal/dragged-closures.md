@@ -27,7 +27,7 @@ Those fleets settle 4 to 6 s later than before.
 
 **Among hundreds of robots** the drags that nobody has looked at yet add up. In two traced stops of 400, one robot's prior dragged its first poses in one. It restated them at second 31, and all 400 solved again, which cost 8 s.
 An earlier note had found no other drag within a third of the limit, so I took it for a freak. But in two virtual shifts of 50 robots, 103 looks at rest had 3.8, 3.8, 3.7, 2.7 and 2.7 of the 5 tolerances, and one look on the way had 5.2.
-So about one robot in two hundred passes it. With over 100 robots the limit at rest is now 8, or 4 mm and 0.4 mrad, which by that tail should be some thirty times rarer. Looks on the way keep the 5, so a drag that is near it can't tip over at the end.
+So about one robot in two hundred passes it. With over 100 robots the limit at rest was made 8, or 4 mm and 0.4 mrad, which by that tail should be some thirty times rarer. Looks on the way keep the 5, so a drag that is near it can't tip over at the end.
 The price is that a pose beside such a closure may be 4 mm off in place of 2.5. Solving before `Done` would cost no accuracy, but a quarter of the fleet has new closures beside a pin, and would solve twice.
 
 **What failed.** At first each window of the path wrote the drag of every end in it. Two windows overlapped, disagreed near their edges, and overwrote each other for ever.
@@ -65,3 +65,6 @@ Asks and answers still have every pull, so a crowd feels the closures that are b
 | the restatement names its closures, and its reader waits for them | it needs two cavities for each end, and a list in each letter |
 
 A contact can still end in the moment between a closure's records and the restatement that follows them. We did not test that.
+
+**The wider limit was undone** the same day. A schedule showed that the limit of 5 already leaves a pose 10.1 mm off under a lever of 40 m, so 8 would have widened a wrong mean for the sake of speed.
+The limit should be divided by the lever, and a large fleet's second solve be made cheap. Neither is built.

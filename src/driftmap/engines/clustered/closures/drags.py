@@ -31,8 +31,6 @@ from driftmap.model.beliefs import MINE_FRAME, UnanswerableError
 
 # In the tolerances of a restatement: a quarter of what is promised, since every robot must then solve again.
 _FELT = 5.0
-# At rest among so many robots, one or two would nearly always feel that. See journal/dragged-closures.md.
-MANY_ROBOTS, _FELT_AMONG_MANY = 100, 8.0
 _LOOSE = 1e3  # A sigma.
 
 # From some landmarks and own poses to the frame that has them all, and their means.
@@ -50,17 +48,16 @@ class Drags:
         """Of the pins on summed path. Returns whether a drag changed."""
         self._rounds, self._pins = self._rounds * (pins == self._pins), pins
         left = [*self._dragging(pins, believed)] if self._ends.pages and self._rounds < MOST_ROUNDS else []
-        felt = _FELT_AMONG_MANY if len(believed.lives) > MANY_ROBOTS else _FELT
-        has_changed = self._look(left, pins, locate, believed, felt)
+        has_changed = self._look(left, pins, locate, believed)
         self._rounds = self._rounds + 1 if has_changed else self._rounds * (not left)
         return has_changed
 
     def preview(self, pins: Set[int], locate: Locate, believed: Believed) -> bool:
         """The same while measurements come. A new pin waits for the next, as its closures may be late."""
         due, self._known = self._known & pins, pins
-        return self._look([*self._dragging(due, believed)], pins, locate, believed, _FELT)
+        return self._look([*self._dragging(due, believed)], pins, locate, believed)
 
-    def _look(self, left: list[int], pins: Set[int], locate: Locate, believed: Believed, felt: float) -> bool:
+    def _look(self, left: list[int], pins: Set[int], locate: Locate, believed: Believed) -> bool:
         """At some of the pins, in order."""
         groups = [[pin for pin, _ in some] for some in clusters(((x, 0) for x in left), self._path.number_of)]
         has_changed, first = False, 0
@@ -72,7 +69,7 @@ class Drags:
             last = int(free.poses[-1])
             last = min(last, (newest + groups[0][0]) // 2) if groups else last
             inside = np.array(sorted(pin for pin in pins if free.poses[0] <= pin <= free.poses[-1]))
-            has_changed |= self._renew(free, (first, last), inside, locate, believed, felt)
+            has_changed |= self._renew(free, (first, last), inside, locate, believed)
             first = last + 1
         return has_changed
 
@@ -101,7 +98,7 @@ class Drags:
                 yield from (pin for pin, _ in cluster)
 
     def _renew(
-        self, free: Window, span: tuple[int, int], pins: Ints, locate: Locate, believed: Believed, felt: float
+        self, free: Window, span: tuple[int, int], pins: Ints, locate: Locate, believed: Believed
     ) -> bool:
         """The drags of the ends at that span of poses. It has no pin if the log has lost that pose."""
         run = self._ends.around(free.poses[0], free.poses[-1])
@@ -126,13 +123,13 @@ class Drags:
         # So only a move of the pins that no closure explains may start the rounds.
         if not rows["vectors"][:, Vector.DRAG].any():
             rows["vectors"][at, Vector.DRAG] = moved(inside)[1][..., 0]
-            if (run.cavities().drifts - before)[bears].max() <= felt:
+            if (run.cavities().drifts - before)[bears].max() <= _FELT:
                 return False
             rows["vectors"][at, Vector.DRAG] = 0
         # A promoted closure's force is in the pins' moves already.
         rows["vectors"][at, Vector.DRAG] = _drags(rows, pulls, bears, at, np.add(*moved(inside & bears)))
         found = run.cavities()
-        if is_felt := bool((found.drifts - before)[bears].max() > felt):
+        if is_felt := bool((found.drifts - before)[bears].max() > _FELT):
             self._ends.store(run, found)
         return is_felt
 
