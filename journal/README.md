@@ -58,6 +58,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Being behind makes no further work](being-behind.md)
 - [Clean pieces that stayed raw](clean-pieces-that-stayed-raw.md)
 - [Where the time goes after the stop](where-the-time-goes.md)
+- [A clock that follows the cores, and a shift that can stop](steered-clock.md)
+- [Closures that wait for an absent peer](closures-that-wait.md)
+- [What borrowed machines were asked, and eight hours of 80 robots](borrowed-machines.md)
 
 ## Lost disks, clocks and upgrades
 
@@ -141,6 +144,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Ticks and following: the radio's CPU](exchange-ticks.md)
 - [One channel for all in range](exchange-shared-channel.md)
 - [Repeats on slow links](repeats-on-slow-links.md)
+- [The transport after the stop, and in a heal](exchange-at-the-stop.md)
+- [One word after the stop, and fewer on the way](fewer-states.md)
+- [A false closure need not cross the mine](distant-false-closures.md)
 
 ## Processes and their costs
 
@@ -154,6 +160,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Compiling for the first run](first-run.md)
 - [Where the settle time goes](settling.md)
 - [Where the settle time goes with sums](settling-at-400.md), and [why the main job settled late](bugs/bug-the-main-job-settles-late.md)
+- [A client may say that its measurements pause](announced-pauses.md)
+- [Fewer and cheaper steps](fewer-steps.md)
+- [What a solve costs, and what is left](cost-of-a-solve.md)
 - [Running at full size](full-size.md)
 - [What grows with the shift](long-shift.md)
 - [What the fixes of release 0.5 cost at size](cost-of-the-fixes.md)
@@ -179,6 +188,9 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [The scenario `deep`](deep-scenario.md)
 - [Fixed radios are robots with no log](fixed-radios.md)
 - [Vehicles that come and go](joining.md)
+- [A live bridge on the bag reader's rules](live-bridge.md)
+- [One tag places a vehicle: a design that is not built](tag-poses.md)
+- [Looser tests of a piece, which are not in the product](trodden-ground.md)
 - [Reading a bag strictly](strict-bags.md)
 - [The free space of a drawn mine](free-space.md)
 - [The grid belongs to the fleet](fleets-grid.md)
@@ -186,6 +198,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 ## Checking, and the code itself
 
 - [The known losses and wrong answers of 0.6.0, row by row](known-bugs-of-0.6.md), with the second readings of the [losses](second-reading-of-losses.md) and the [error bars](second-reading-of-error-bars.md)
+- Later second readings: of [sensors and solves](second-reading-of-sensors-and-solves.md), [drives and states](second-reading-of-drives-and-states.md), [clocks and steps](second-reading-of-clocks-and-steps.md), and [the rest](second-reading-of-the-rest.md)
+- [A robot's test of its sensors is as sharp as a central one](as-sharp-as-the-oracle.md)
 - [Judging schedules with new drives](judging-new-drives.md)
 - [Grouping the engine's modules by job](layout.md)
 - [The audit's batch solve](audit-batch.md)

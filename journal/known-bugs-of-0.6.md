@@ -76,6 +76,30 @@ These also fail in 0.6.0, or were not tried there.
 - Drawn fleets 8200006 and 9410070 are 322 and 14 sigma off.
 - 2 of 100 fresh schedules of `new-drives` fail, and 4 of 135 of `used-ids` ([leads](leads.md)). Of 307 plain schedules, over three commits, one failed, for a protection level.
 
+## The second pass
+
+The tables above are as the first pass left them. This one took each open remainder in turn. Its checkers were models too: **S** is [the reading of sensors and solves](second-reading-of-sensors-and-solves.md), **D** [that of drives and states](second-reading-of-drives-and-states.md), and **R** [that of the rest](second-reading-of-the-rest.md).
+
+| remainder | way | checker | what is left | story |
+| --- | --- | --- | --- | --- |
+| three tellings; the wrong twin | 1 | | | [tellings](bugs/bug-three-tellings.md), [twin](bugs/bug-term-names-the-wrong-twin.md) |
+| beginning | 1, and 3 before the first reading | D | | [bug](bugs/bug-renamed-drive-is-fed-again.md) |
+| half-heard folders | 1, and 5 for 7 of 106 | D, by reading only | | [bug](bugs/bug-upgrade-drops-half-heard-evidence.md) |
+| five schedules with two drives | 1, and 4 for two judges | D | | [bug](bugs/bug-five-schedules-with-two-drives.md) |
+| rivals' stalled fleet | 1 | | other fleets with keyframes stall, within 2.8 sigma | [keyframes](keyframe-errors.md) |
+| pose, among many robots | 1 in part | | **open:** over 100 robots, for 10 s after a wipe | [states](fewer-states.md) |
+| survey | 1 in part, and 3 for one look | R | **open:** 4 of about 210 moves, by up to 40 sigma | [nudges](nudged-tags.md) |
+| tie, axis | 1 | | | [bug](bugs/bug-two-false-partial-surveys.md) |
+| fleets 8200006 and 9410070 | 1 | | | [bug](bugs/bug-two-drawn-fleets-mislead.md) |
+| size | 1 | | **open, new:** one tag 7.7 sigma from the truth, in one seed of five | [strain](strained-ground.md) |
+| level | 1 | | its two factors were chosen on the known schedules | [bug](bugs/bug-level-a-little-low.md) |
+| late cameras, bias, lasting noise | 1 | | | [the oracle](as-sharp-as-the-oracle.md) |
+| mounts | 1, and 3 where the oracle misses them, and 5 for tilts | S | an unseen roll leaves up to 14.7 sigma | [mounts](camera-mounts.md) |
+| the COSMO-Bench log | 4 and 3 | S | it still holds 67%. The oracle had dropped the log's correlations | the same |
+| radio beacons | 1 | | **open:** one drive in 30 ends in another minimum | [bug](bugs/bug-beacons-blamed-a-sound-log.md) |
+
+Two more wrong means were met, both older than this pass, and are **open:** [a slight drag under a long lever](bugs/bug-drag-under-a-lever.md), at 10.1 mm, and [a long dead end with long steps](trodden-ground.md), at 16.8 mm.
+
 ## What went wrong in landing them
 
 Each fix passed the tests near it, and together they broke about 25 others, which only the whole suite showed. It takes 350 minutes of CPU, and needed 50 minutes on cores that were shared. Three changes were undone for it, one of them in part
