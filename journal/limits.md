@@ -66,6 +66,7 @@ known issues, or one of these. The test for being here is that two worlds give a
 | --- | --- |
 | wheels that spin unseen, against up to four closures from one spot | the data are those of sound wheels and one false run, which is far more common. A stand is covered even then, and so is [any slip against a prior or survey](ties-that-no-contest-saw.md) |
 | closures that the wrong drive of an id has rejected stay rejected if their owner is dead | true closures to the other drive, and false ones, leave the same floods and the same notes on every survivor (`test_true_and_false_closures_that_the_wrong_drive_rejected_...`), and the map is right without them. But their judge did hear different asks, so a second reader did not accept that. To use one later takes its owner's pin too, and keeping every rejected closure with a pin costs [4 to 6% more bytes](closures-by-evidence.md#what-is-left) and 144,000 records a shift |
+| a tag that has moved, and has had one look at its new place | the same log is that of an unmoved tag and one false sighting, which is far more common. The look is rejected, the tag is not `disputed`, and it has been 25 to 80 sigma from its new place (`test_one_look_of_a_move`) |
 
 A second reader [did not accept](check-of-changed-judges.md#the-new-limits) the proofs for a mild closure beyond an old disk's guard, for a long new drive whose neighbours have all restarted, or for notes lost before the upgrade. The first is now used, and its owner says that it is unsure. Neighbours now store their marks, and the robot without notes now says what it may lack.
 

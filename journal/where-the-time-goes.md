@@ -57,3 +57,37 @@ and the fleet filed 50,000 records a second.
 
 **Tried before, and misleading.** In virtual time, patches to the radio took a connected stop from 15.7 s to 10. On real processes, with patches to the step and the solve too, it went from 24.9 s to 24.2, though the shift's CPU fell from 58 to 48 ms a robot-second.
 Computing is free in virtual time, so robots are done by second 3 there, and by second 11 on shared cores. Judge any change by this timeline.
+
+## The first whole run collapsed
+
+At be734d71 the case's own 15 minutes (seed 60317) gave no timeline. The host took 6 to 15% of the cores, the feed lagged from minute 2, and 200 s after the stop no robot had settled. [A rule for robots that are behind fed itself](being-behind.md#the-rule-fed-itself).
+The shifts of 3 minutes had been too short to show it.
+
+## After the work on states, steps, the transport and the solve
+
+Each cell is one traced run of 400 real robots on 32 otherwise idle cores. The first two columns are on two borrowed machines of one kind, whose speeds may differ. The last two took turns on a third machine.
+From ded4f460 on, the feeder [announces its pause](announced-pauses.md), and up to 2 s of work lies before the last acknowledgement, from which the time counts.
+
+| connected | be734d71, 240 s, seed 60318 | ded4f460, the same | ded4f460, 85 s, seed 61550 | 5aa63450, the same |
+| --- | --- | --- | --- | --- |
+| **settled, s** | 41.1 | 20.5 | 17.0 | 14.3 |
+| has shared all its own: half, 90%, the last | 14.9, 18.8, 31.7 | 2.8, 4.4, 5.9 | 1.9, 4.5, 9.1 | 1.6, 4.2, 7.9 |
+| has given a right answer | 33.6, 40.5, 41.1 | 17.4, 18.5, 20.5 | 16.5, 16.9, 17.0 | 13.8, 14.2, 14.3 |
+| computes; waits for a core; for the radio or peers, s | 3.1; 29.1; 8.0 | 1.3; 11.0; 6.1 | 1.1; 7.1; 8.7 | 0.9; 5.5; 7.7 |
+| CPU after the stop, ms a robot | 3,088 | 1,329 | 1,077 | 932 |
+| of it: until done; waiting; solving; answers; radio | 616; 214; 1,029; 240; 989 | 165; 113; 588; 64; 399 | 179; 182; 414; 46; 256 | 171; 131; 327; 43; 259 |
+| the tightest cut was busy, s | 24.7 | 17.6 | 8.0 | 7.6 |
+
+| halves that rejoin | be734d71, apart for 300 s, seed 60411 | ded4f460, the same | ded4f460, apart for 80 s, seed 61551 | 5aa63450, the same |
+| --- | --- | --- | --- | --- |
+| **settled, s** | 52.4 | 34.3 | 28.5 | 27.6 |
+| has shared all its own: half, 90%, the last | 23.1, 34.8, 37.0 | 5.3, 14.7, 18.9 | 1.8, 6.4, 18.5 | 1.3, 8.3, 18.8 |
+| CPU after the stop, ms a robot | 3,575 | 2,120 | 1,942 | 1,769 |
+| the tightest cut was busy; what differed needs, s | 30.2; 5.1 | 26.9; 5.1 | 20.6; 3.0 | 19.7; 2.0 |
+
+Twenty fragments that were apart for 80 s (seed 61552) had **not settled after 32 s** at 5aa63450. The tightest cut was busy for 29.9 s, and the last robots were still agreeing closures across it. The same run of ded4f460 was cut off after 420 s, with no report.
+
+**The bottleneck has moved.** A connected stop still fills the cores for 11.6 s of 14.3, a third of it in the one solve. In a heal it is the bytes on one link, of which [the transport's share is small](exchange-at-the-stop.md):
+the sums must go coarsely first, or with far fewer conditionals. In both the last robots are those whose closures cross the mine.
+
+In the first two connected runs, every robot solved about twice, since one or two robots restated a conditional after their `Done`. One cause is mended. The other was met by a wider limit, which 5aa63450 has, and which [was undone](dragged-closures.md).
