@@ -41,6 +41,9 @@ So the level is now the larger of those at 0.75 and 1.5 times the estimate. A le
 Those shares were chosen from the known schedules. A half in place of 0.75 passed 38 schedules, and then left 80130 at 5.7 mm for 3.0. With 1.25 in place of 1.5, two schedules would be at the lower limit.
 So a level that is all from closures is 1.8 times the batch's. Such levels have been under a millimetre, which the audit allows, and that errs on the safe side.
 
+**The lower share is now 0.6.** A change of timing in the exchange gave schedule 4010 a query whose level was 3.19 mm, for the batch's 3.47. It is 5.9 mm with no estimate, so the true share there is about a half.
+The pose is 20 steps from its own prior, and the peer's are over 70 from any pin, so "a path like this one" is a poor guess. The wider range only raises levels, but it too was chosen on the schedule that failed, and is no cure.
+
 **Left.** It is still an estimate. An exact level needs the gains of the peer's pose on the peer's pins, which only that peer has. An end that an earlier release stored, or that came back after lost notes, lacks the owner's pose, and counts for nothing.
 
 **Tests.** `test_a_closure_beside_a_peers_prior_counts`, `test_such_a_level_is_one_to_one_and_a_half`, `test_closures_that_hold_a_pose` and `test_a_protection_level_allows_for_closures`.

@@ -28,7 +28,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 # The batch's level differs either way, by what is guessed of peers' paths and by rounding in the sums.
 MARGIN = 1.2
-_GUESSED = 0.75, 1.5  # The true part of closures that are forces, over its estimate.
+_GUESSED = 0.6, 1.5  # The true part of closures that are forces, over its estimate.
 _GROSS_M, _GROSS_RAD = 1e3, 1.0
 _LEAST_REDUNDANCY = 1e-14  # All that is left of 1 − P in double precision.
 _AMPLE_REDUNDANCY = 1e-3  # With more, a gross fault passes only because the claim says next to nothing.
