@@ -1,5 +1,7 @@
 import os
 from contextlib import ExitStack
+from itertools import groupby, islice
+from operator import attrgetter
 from pathlib import Path
 
 import pytest
@@ -15,14 +17,41 @@ settings.load_profile("quick")
 
 OPEN_SCHEDULES = open_schedules()
 QUICK = {"model", "geometry", "gaussian", "radio", "world", "exchange", "outliers", "clustered"}
+SLOWEST = (
+    "test_budget",
+    "virtual",
+    "engines/clustered/fleet",
+    "verdicts",
+    "engines",
+    "exchange",
+    "audit",
+    "fleet",
+)
+TOGETHER = 12  # Of one file's tests, which may share a fixture.
 
 
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
+@pytest.hookimpl(wrapper=True)
+def pytest_collection_modifyitems(config, items):
     """The quick set is the tests directly in those folders, unless they are long or read public data."""
     for item in (item for item in items if item.path.parent.name in QUICK):
         if "public_data" not in item.fixturenames and "long" not in item.keywords:
             item.add_marker("quick")
+    yield  # Marks and names choose among them meanwhile.
+    if workers := getattr(config, "workerinput", {}).get("workercount"):
+        items[:] = dealt(items, workers)
+
+
+def dealt(items, workers):
+    """A worker is first given one slice of the list, so each slice begins with a share of the slow tests."""
+
+    def rank(item):
+        return next((n for n, name in enumerate(SLOWEST) if item.nodeid.startswith(f"tests/{name}")), 99)
+
+    hands = [[] for _ in range(workers)]
+    for _, of_file in groupby(sorted(items, key=rank), attrgetter("path")):
+        while some := list(islice(of_file, TOGETHER)):
+            min(hands, key=len).extend(some)
+    return [item for hand in hands for item in hand]
 
 
 def pytest_itemcollected(item):
