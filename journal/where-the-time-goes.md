@@ -91,3 +91,18 @@ Twenty fragments that were apart for 80 s (seed 61552) had **not settled after 3
 the sums must go coarsely first, or with far fewer conditionals. In both the last robots are those whose closures cross the mine.
 
 In the first two connected runs, every robot solved about twice, since one or two robots restated a conditional after their `Done`. One cause is mended. The other was met by a wider limit, which 5aa63450 has, and which [was undone](dragged-closures.md).
+
+## Against the last release
+
+`underfold` for 120 s, seed 73109, untraced, in turns on one otherwise idle machine. Release 0.6.0 does not announce its pause.
+
+| run | commit | settled, s | the host kept its cores waiting, s | CPU in mid-shift, ms a robot-second | memory, median MB | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.6.0 | 31.9 | 138 | 76 | 92 | **4 broken** |
+| 2 | 83e85f2e | 17.6 | 75 | 51 | 91 | all held |
+| 3 | 0.6.0 | 26.4 | 6 | 59 | 91 | **4 broken** |
+| 4 | 83e85f2e | 15.4 | 7 | 42 | 90 | all held |
+| 5 | 0.6.0 | 25.7 | 16 | 62 | 92 | **4 broken** |
+| 6 | 83e85f2e | 15.2 | 5 | 46 | 91 | all held |
+
+On this seed 0.6.0 also inflates its error bars, to a median of 1.16 times the batch's, which breaks promise 4 whatever the time. The case's own 15 minutes have not been run on this code.
