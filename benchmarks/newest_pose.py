@@ -15,7 +15,7 @@ from unittest.mock import patch
 import numpy as np
 
 from driftmap import Fleet
-from driftmap.engines.clustered.issuing.reporting import Reporting
+from driftmap.engines.clustered.peers.reporting import Reporting
 from driftmap.formats import open_source
 from driftmap.virtual import VirtualFleet
 
@@ -73,7 +73,7 @@ def bytes_(given):
         fleet.settle(30.0)
         return sum(link.bytes for link in fleet.links.traffic().values())
 
-    with patch.object(Reporting, "whereabouts", return_value=None):
+    with patch.object(Reporting, "pose_report", return_value=None):
         without = sent()
     print(f"{without:,} bytes without, and {sent() / without - 1:+.1%} with")
 

@@ -51,7 +51,7 @@ So distant vehicles are up to about 50 s old, and neighbours as fresh as before.
 If a robot leaves or starts again, one of its neighbours floods its last report as [hearsay](hearsay.md), and withdraws that when the robot has flooded a newer one.
 Since there are fewer reports, each has room for the newest pose beside the steady one, which fleets of over 32 had gone without. Between 33 and 100 robots that costs up to 130 B a robot-second.
 
-A robot that gets raw path speaks if it has been silent for 30 s, for the sake of [unsealing](../src/driftmap/engines/clustered/sums/unsealing.py). With gaps of 45 s that would have brought back up to 13 records a second, so the gap counts as its round.
+A robot that gets raw path speaks if it has been silent for 30 s, for the sake of [unsealing](../src/driftmap/engines/clustered/recovery/unsealing.py). With gaps of 45 s that would have brought back up to 13 records a second, so the gap counts as its round.
 
 **Lost disks.** Distant robots now know an older mark. The fault search ran with every fleet counted as large: 50 schedules of `second-lives`, 20 of `new-drives` and 30 of `clocks`.
 Two failed, both by a protection level in a local frame, which no state bears on. The one that was tried fails without these changes too.
@@ -65,4 +65,4 @@ By a replay of the second run, the tightest cut carries 102 kB, or 8.2 s. Increm
 - `Done` could leave once a robot's terms are addressed, about a second sooner. Sums now arrive later than states, so it would gain nothing yet.
 - A latecomer that has met its peers before is done long before its download ends: at 2.5 s of 19.7, in a virtual run with slow links. One that has never met them reads their letters only once it is in sync.
 
-**Tests.** `test_formers.py`, `test_rounds_at_rest.py`, `test_traffic.py` and `test_large_fleets_states.py`, in `tests/engines/clustered/fleet`.
+**Tests.** `test_old_boundaries.py`, `test_rounds_at_rest.py`, `test_traffic.py` and `test_large_fleets_states.py`, in `tests/engines/clustered/fleet`.

@@ -45,7 +45,7 @@ It doesn't wait for one that has been neither in reach nor heard of since before
 My first version noted silence once a round. A robot that died 20 s before a restart then held that restart's seal for good.
 
 A parked robot said nothing, so a courier could give it the records unnoticed. If a later contact ended between the joined sum and its conditionals, it lost up to five closures and a step, on two seeds of three.
-Now a robot that has been silent for 30 s repeats its name when raw path reaches it (`issuing/presence.py`). Doing so only for owners out of reach failed the test, since a courier's routes outlast its links.
+Now a robot that has been silent for 30 s repeats its name when raw path reaches it (`peers/presence.py`). Doing so only for owners out of reach failed the test, since a courier's routes outlast its links.
 Waiting for every silent robot would have kept seals for good after one death. The word still has to get back to the owner, which it does not if the contact ends just after the records.
 
 That test also found a loss with the seal in place. The sealed sum had all of a raw piece but its first step. The belief took it, since the joints and closures that needed it outnumbered that step, and gave them all up again

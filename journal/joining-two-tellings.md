@@ -18,7 +18,7 @@ I printed what each failing robot held just before and after. There were two kin
 | bar a new sum while it costs anything | Not built. It does nothing for a sum that was in use and has grown (130089, 130323), or for records |
 | **answer from a copy of what was held before** | All 8 fresh schedules pass, and 14 of the 18 frozen ones, one of them only with [another fix](bugs/bug-short-log-forgets-its-withdrawn-path.md) |
 
-The copy is `belief/standby.py`. It knows nothing of sums or pins, so it serves every order of arrival. To a robot it is as if the news had come a little later.
+The copy is `recovery/standby.py`. It knows nothing of sums or pins, so it serves every order of arrival. To a robot it is as if the news had come a little later.
 Steps go by the newest belief, so receipts are flooded as before, and no datagram changes.
 
 I first meant to end it as soon as the group is at rest. But a holder can be at rest before a keeper has noticed anything. So it waits 5 s more if it holds anything unused.

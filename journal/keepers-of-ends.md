@@ -11,7 +11,7 @@ was up to 16 mm and 5.5 mrad off with rough sensors, and said "settled". Being o
 | copy whole pages of ends | A page changes two or three times, and a restart can't tell an older copy from one with ends that it lacks |
 | **a neighbour keeps each restatement** | It travels one hop, and comes back by the code that already restores an end from its peer |
 
-**What was built.** `closures/keepers.py`. An end that has heard something new is sent, as its peer would restate it, to the nearest robot that is not that peer. An end's first copy [goes at once](bugs/bug-first-copy-of-an-end-waits.md), and later ones every 5 s. Copies wait behind asks, and nobody's "done" waits for them.
+**What was built.** `recovery/keepers.py`. An end that has heard something new is sent, as its peer would restate it, to the nearest robot that is not that peer. An end's first copy [goes at once](bugs/bug-first-copy-of-an-end-waits.md), and later ones every 5 s. Copies wait behind asks, and nobody's "done" waits for them.
 Each life numbers its copies, and notes the last number. So a keeper that hears of a new life returns just what those notes lack: nothing after a plain restart, the last seconds after a power loss, and all after a wipe.
 The ends in folders of earlier releases are copied at the first start.
 
@@ -49,7 +49,7 @@ always empty, so no format changes. At rest a robot that has lived before compar
 `stalled`, and how many. In the tests that is exact, for nearly 400 missing and for one. Two closures on one pose go in separate terms, since a term's needs are a set.
 
 Flooded terms keep their needs, so they are counted from those. Separator sums were too, but two closures on one pose counted once, and a robot that lacked one said "settled".
-Now a sum's one count is of both its sides, and an increment may state it for an inner side that gains no range. Sums of earlier releases have no counts, so at the upgrade each robot publishes one record with its own, by peer (`issuing/uncounted.py`).
+Now a sum's one count is of both its sides, and an increment may state it for an inner side that gains no range. Sums of earlier releases have no counts, so at the upgrade each robot publishes one record with its own, by peer (`old_releases/uncounted.py`).
  The search excuses this stall only for a robot that has lost notes, and has a closure whose other end is away or has lost notes too.
 
 Holders at first dropped the gains of a side with no new range, and so the count of such an increment, until their next start. The custodian then counted on from too low

@@ -19,7 +19,7 @@ Each earlier bug of this shape had been given a detector of its own, and each de
 
 ## The design
 
-It is solution separation, as in the integrity monitoring of satellite receivers. The code is in `answers/separation/`.
+It is solution separation, as in the integrity monitoring of satellite receivers. The code is in `sensors/separation/`.
 
 1. **Where.** The owner looks 800 poses each side of a verdict or conflict on its raw path. It also looks where its sightings mostly went to the judge one by one, since no fit has then tested its steps.
 2. **Who.** In a fit of that window, steps, sightings and fixes each pull on the poses. If a sensor's pulls over any stretch pass 6.5 sigma, each sensor is loosened in turn until it is quiet.

@@ -40,9 +40,9 @@ Building a sum again needs a copy of every other term in it. A receipt needs one
 
 ## What was built
 
-- **Copies** (`sums/keeping.py`). When a term leaves, its owner keeps it and sends it to its two nearest neighbours until they
+- **Copies** (`recovery/keeping.py`). When a term leaves, its owner keeps it and sends it to its two nearest neighbours until they
   acknowledge it. It goes in parts: piece, joint, and each closure. Copies are in the notes and a scratch file, and not in memory.
-- **Receipts** (`issuing/receipts.py`). If an overlap costs a third robot's evidence, or an owner's that can't issue it again, the
+- **Receipts** (`recovery/receipts.py`). If an overlap costs a third robot's evidence, or an owner's that can't issue it again, the
   keepers flood the terms that meet the doubled seqs. They take turns of 0.6 s by their role for that term. Turns by robot id, as
   relics take them, would be 17 s in a fleet of 400, and owners start to issue again after 5.
 - **Lifting** (`sums/held.py`). A receipt's term is held as a tiny sum of one robot, and its sum's account leaves it out. So all the

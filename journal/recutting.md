@@ -21,7 +21,7 @@ I had taken 90018 for pins inside a raw piece, as the earlier note did. That was
 | take single steps off the front of a piece, by subtracting covariances | 47 and 90018 pass, within 0.6 mm. It can't take off a piece, so 18000232 still fails |
 | **take off whatever record begins the piece, as an owner with a short log does** | All three pass |
 
-The last uses `path/remainder.py`, which keeps the third-order terms. Each rest then begins the other life's next piece, so one pass along the path gives both tellings every cut.
+The last uses `recovery/remainder.py`, which keeps the third-order terms. Each rest then begins the other life's next piece, so one pass along the path gives both tellings every cut.
 `fullest` chooses once with the records and once with the rests, and takes the second only if it uses more, or needs no rough pin. `evidence/choosing.py` is unchanged.
 
 **How exact it is.** In 36 drawn pairs of tellings among tags, in 2D and 3D, 16 gave pieces that covered the whole path. Those were within 0.3 mm of the batch, with at least 0.997 of its sigmas, after up to 292 subtractions.

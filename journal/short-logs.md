@@ -53,7 +53,7 @@ It now adds what hangs from those, times the share of a sigma by which the closu
 
 That first guard was too careful, and left out a closure whose real error was 0.14 mrad (9303494). It scaled the pin's whole sigma by the slowest direction's fading, gave up at a quarter
 of the promise, and also if the pin had 5% of anybody's variance. Lost path can act only through the log's last pose. So an unsure conditional now lists its correlations with that pose,
-and the belief carries that one pose's sigma to every answer (`evidence/unsure_pins.py`). A closure is used if three such sigmas keep the promise.
+and the belief carries that one pose's sigma to every answer (`recovery/unsure_pins.py`). A closure is used if three such sigmas keep the promise.
 
 | a closure of 1 mm, so many poses from the end | 0 | 6 | 25 |
 | --- | --- | --- | --- |

@@ -35,11 +35,11 @@ It also left a wrong answer: after 45 m of further work beside the pulls of a ro
 | convert once into relics, and drop the old records | A relic is flooded when its owner is out of reach. Each radio group would flood the others' whole history, which all its members hold already. Two robots' different revisions of one piece would also both stay |
 | **convert on the way to the engine, into relics that count as flooded** | The old records still reach every robot as before. The engine sees only relics, whose rules it has anyway |
 | state an old piece as a raw piece of today's | It was built. That release stated a piece's last pose in that pose's own frame, and one factor in the first pose's frame has that only to first order. One fleet went from 0.8 to 1.9 mm |
-| **state its claims plainly** (`wire/inherited.py`) | It gives the same beliefs as before. Such a relic is several times the old record's size, but it is rarely sent |
+| **state its claims plainly** (`old_releases/inherited.py`) | It gives the same beliefs as before. Such a relic is several times the old record's size, but it is rarely sent |
 
 `upgrade/` now has every old decoder. It converts the notes at a start, in one transaction with the engine's first notes, so a kill only repeats the work. It withdraws a robot's own old records once the engine has no use for their relics.
 
-**What the engine still has.** A pull can't be turned into anything of today's, since that needs a pose of the robot that is gone. So `issuing/pulls.py` still withholds a pull's closures until their peers are back, and bears its forces.
+**What the engine still has.** A pull can't be turned into anything of today's, since that needs a pose of the robot that is gone. So `old_releases/pulls.py` still withholds a pull's closures until their peers are back, and bears its forces.
 I had hoped to delete that by never replacing a pull. But then a wiped robot would lose those forces for good, even with every peer alive.
 
 **Stale pulls.** A belief leaves a pull out once new path has seen one of its tags, and its closures between living robots are agreed again. Old path is issued again, and looks like new,

@@ -34,7 +34,7 @@ TOGETHER = 12  # Of one file's tests, which may share a fixture.
 def pytest_collection_modifyitems(config, items):
     """The quick set is the tests directly in those folders, unless they are long or read public data."""
     for item in (item for item in items if item.path.parent.name in QUICK):
-        if "public_data" not in item.fixturenames and "long" not in item.keywords:
+        if "public_data" not in item.fixturenames and not item.get_closest_marker("long"):
             item.add_marker("quick")
     yield  # Marks and names choose among them meanwhile.
     if workers := getattr(config, "workerinput", {}).get("workercount"):

@@ -44,6 +44,37 @@ def test_the_engines_parts_meet_only_in_the_engine():
         assert imported and imported.isdisjoint(apart - {part} | joining), part
 
 
+# The ordinary path knows nothing of lost disks, used ids or old releases, but for these. Only remove lines.
+WOVEN_IN = {
+    ("closures/closures.py", "identity.migrated_ends"),
+    ("closures/closures.py", "recovery.keepers"),
+    ("path/path.py", "identity.earlier"),
+    ("path/path.py", "old_releases.unscreened"),
+    ("path/planner.py", "recovery.remainder"),
+}
+
+
+def test_rare_cases_stay_out_of_the_ordinary_path():
+    engine = PACKAGE / "engines" / "clustered"
+    rare = re.compile(r"driftmap\.engines\.clustered\.((?:identity|recovery|old_releases)(?:\.\w+)?)")
+    files = (file for part in ("path", "closures", "sums") for file in (engine / part).rglob("*.py"))
+    found = {
+        (file.relative_to(engine).as_posix(), module)
+        for file in files
+        for module in rare.findall(file.read_text(encoding="utf-8"))
+    }
+    assert found == WOVEN_IN
+
+
+def test_the_robot_imports_none_of_an_engines_insides():
+    assert imported_by("robot", "driftmap.engines.clustered") <= {"ClusteredEngine", "news"}
+
+
+def test_no_import_is_hidden_to_break_a_circle():
+    hiding = [file for file in (PACKAGE / "exchange").rglob("*.py") if b"TYPE_CHECKING" in file.read_bytes()]
+    assert not hiding
+
+
 def test_a_robot_inverts_only_where_rounding_cannot_stop_it():
     packages = "engines", "gaussian", "outliers", "robot", "upgrade"
     texts = {x: x.read_text(encoding="utf-8") for name in packages for x in (PACKAGE / name).rglob("*.py")}

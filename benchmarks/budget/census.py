@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numba.core.runtime.nrt import MemInfo
 
-from driftmap.engines.clustered.belief.standby import Standby
+from driftmap.engines.clustered.recovery.standby import Standby
 from driftmap.engines.clustered.sums.held import SIDES, HeldSum
 from driftmap.engines.clustered.wire import topics
 from driftmap.engines.clustered.wire.sums import Account
@@ -39,8 +39,8 @@ class Count(NamedTuple):
 def kind_of_record(record: Record) -> str:
     if not record.body:
         return "withdrawn"
-    if record.topic == topics.TESTIMONY_TOPIC:
-        return "testimony"
+    if record.topic == topics.ATTESTATION_TOPIC:
+        return "attestation"
     try:
         return topics.subject_of(record.topic).name.lower()
     except ValueError:

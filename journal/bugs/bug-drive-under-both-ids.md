@@ -5,7 +5,7 @@
 **Cause.** Sums, the old id's last word and the new id's records travel apart. The old sums and the new evidence could both come before the word that casts out the old.
 
 **Fix.** The new evidence itself names the lives that it supersedes: in the head of each sum that it joins, and in the first chapter of each life. A belief leaves out what those lives made,
-until the rename itself is known and has been judged (`evidence/superseded.py`).
+until the rename itself is known and has been judged (`identity/superseded.py`).
 
 **Options that lost,** by reasoning. Casting those lives out at once would drop peers' closure ends, though the rename may be of a mere copy. Holding back the new evidence would take
 shared sums out of a belief that was right.

@@ -14,4 +14,4 @@ use, all of them come before the live records, so no new cut was ever taken.
 **A second find,** by the fault search (seed 1073): two settled neighbours differed by a dead robot's closures. A flooded relic had come before the sum that it rests on, was of no use then, and was
 dropped for good. A relic is now looked at again for as long as anyone floods it.
 
-**Tests.** `tests/engines/clustered/fleet/test_relics.py`.
+**Tests.** `tests/engines/clustered/fleet/test_retained_records.py`.

@@ -7,6 +7,6 @@ The first to come made the pin a summed pose with no usable conditional, so the 
 Raw path now goes ahead only of a conditional that needs a single term (`evidence/hanging.py`).
 
 **Schedule 8100129** lost 79 measurements of a wiped robot. One stretch of its path needed relics for their pins, and another needed rough pins. A choice did either for all of an owner's path, and never both.
-It is now made again without the live path that those relics have replaced (`with_relics_cuts` in `evidence/outdone.py`). The evidence of that schedule still dips during a catch-up.
+It is now made again without the live path that those relics have replaced (`with_relics_cuts` in `recovery/outdone.py`). The evidence of that schedule still dips during a catch-up.
 
 **Tests.** Those schedules, in `test_search.py` and `test_lost_disks.py`.

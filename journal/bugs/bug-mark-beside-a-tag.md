@@ -5,7 +5,7 @@
 **How it showed.** Twelve surveyed marks were each 30 cm from a common tag, and were seen twice by a sensor of 15 cm. Most of those sightings were rejected, and the map was up to 30 cm from
 the batch over all that was posted.
 
-**Cause.** `path/screening/misreads.py` took a glimpsed id at the spot of a tracked tag for a misreading of it, for good. It went by the robot's own chain alone.
+**Cause.** `sensors/screening/misreads.py` took a glimpsed id at the spot of a tracked tag for a misreading of it, for good. It went by the robot's own chain alone.
 
 **Fix.** Such a sighting goes to the judge if nothing puts its id elsewhere, and something puts it beside that very tag: a sum, a raw piece, or a look that has both ids.
 A misreading takes the place of a reading, so it can't give that. The tester's three seeds lose 2 of their 22 sightings, for 17 to 21, and end 13 to 28 mm from the batch, for 50 to 304.

@@ -14,7 +14,7 @@ In the built-in `outliers`, poses ended 8 m off. At 1% misreads half of all piec
 
 **Fix.**
 
-- `path/screening/misreads.py` compares every sighting with the spots of the tags around it, before any fit. It goes if another tag is seen there eight times as often.
+- `sensors/screening/misreads.py` compares every sighting with the spots of the tags around it, before any fit. It goes if another tag is seen there eight times as often.
 - A sum vouches for a glimpse only if its message is rigid, and the fit then agrees. Otherwise the glimpse goes to the judge alone.
 - A twin must be seen steadily.
 - Tags that a sum names with η alone don't make up the number that a term must share with it. That had let one shared id hinge two far bodies in one sum.

@@ -8,7 +8,7 @@ undisputed. `noise_scale` rose to between 1.4 and 1.8 for the whole mine.
 **Cause.** Screening knew twins only by jumps of over 1 m from one sighting to the next. Nearer ones looked like noise, and were summed.
 
 **Fix.** Where a fit is not quiet, each noisy track's residuals are split in two heaps. If those are six sigmas of their own scatter apart, and are visited by turns, the track goes to the judge like any twin's
-(`path/screening/near_twins.py`).
+(`sensors/screening/near_twins.py`).
 
 **What is left.** Twins under six sigmas apart are still one noisy tag. Under 0.3 m, the judge rejects the sightings of one, and does not dispute it.
 

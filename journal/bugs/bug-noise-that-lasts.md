@@ -6,7 +6,7 @@
 
 **Cause.** Every sighting counted as independent, whatever the residuals showed.
 
-**Fix.** The owner measures the correlation along each track, once the odometry's errors are out (`path/lasting.py`). The excess goes the way of the steps' unstated noise, through terms, pieces and windows.
+**Fix.** The owner measures the correlation along each track, once the odometry's errors are out (`sensors/lasting.py`). The excess goes the way of the steps' unstated noise, through terms, pieces and windows.
 The audit makes an estimate of its own, and allows that width.
 
 | correlation | true factor in variance | from the residuals' own correlation | coverage | from successive differences, beside the stated variance | coverage |

@@ -7,7 +7,7 @@ The detector of ended contacts showed the same as a listener that lost up to 434
 A choice takes relics by the strand, and late sightings interleave the seqs of all pieces, so that they are one strand. The relic that was needed thus brought back its neighbours, whose successors were complete and had more sightings.
 Relics in use are kept, and flooded if the owner is done, so the state could last.
 
-**Fix.** `evidence/outdone.py`: if a relic is in use and a live record is kept out, the choice is made again without the relics of which newer records have everything. It is taken only if it uses all that the first did, and more.
+**Fix.** `recovery/outdone.py`: if a relic is in use and a live record is kept out, the choice is made again without the relics of which newer records have everything. It is taken only if it uses all that the first did, and more.
 [The design](../nothing-leaves-the-belief.md) has the two fixes that lost.
 
 **Test.** The trial `late` of `test_ended_contacts.py`. Without the fix it loses 127 and then 204 sightings.

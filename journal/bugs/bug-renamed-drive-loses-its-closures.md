@@ -6,7 +6,7 @@
 
 **Cause.** Their terms fell with the life that made them. Under the new id they had to be agreed again, and nobody answered.
 
-**Fix.** `rename` leaves each such term in a note, with the new id's numbers and the peer's last word on it (`issuing/bequests.py`). If the peer is out of reach
+**Fix.** `rename` leaves each such term in a note, with the new id's numbers and the peer's last word on it (`identity/migrated_terms.py`). If the peer is out of reach
 once the path is summed again, the robot issues that term as its own. A peer that comes back gets its ends by the usual restatement.
 
 **An option that lost,** by reasoning: every holder could rewrite the old term's owner, as it does its peer. But the term needs the new path, whose cuts no holder knows,

@@ -8,7 +8,7 @@ A closure counted twice once 4,096 others had come between.
 **Cause.** Sightings were compared after the early returns of screening, and only with those in use, so a copy of a lone glimpse
 counted too. Other measurements were compared with the last 4,096, or after a restart the last 64.
 
-**Fix.** Sightings are compared first, with all of their pose's. `path/screening/repeats.py` keeps a digest of every other measurement, in the notes.
+**Fix.** Sightings are compared first, with all of their pose's. `sensors/screening/repeats.py` keeps a digest of every other measurement, in the notes.
 The opposite mistake was there too: a step with the same value and other noise was dropped as a repeat.
 
 **Cost.** 8 bytes of memory and notes for each closure, prior or sighting of a peer. The first start on the notes of 0.3.0 reads

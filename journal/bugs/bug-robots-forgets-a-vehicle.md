@@ -8,7 +8,7 @@
 
 **Fix.** Each step that solves notes the last report of each robot that it could place.
 
-**For newcomers,** a holder floods that report once the vehicle is out of reach, if it can't place the newer one (`issuing/hearsay.py`). Holders take turns, as they do for relics. The first version [never dropped such a record](../hearsay.md).
+**For newcomers,** a holder floods that report once the vehicle is out of reach, if it can't place the newer one (`peers/relayed_poses.py`). Holders take turns, as they do for relics. The first version [never dropped such a record](../hearsay.md).
 We first had each owner flood its earlier report beside any that named new tags (7886c22e). That was 8% more bytes in the main job, and its timing brought out [three older bugs](bug-three-that-timing-hides.md), so it was undone.
 
 **Test.** The tests of such reports in `tests/engines/clustered/fleet/test_where_the_others_are.py`.

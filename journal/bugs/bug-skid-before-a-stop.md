@@ -9,7 +9,7 @@
 We blamed the stop for the rest too, until we ran the controls. With no stop, a slip of 10 cm was kept in five cases of six, and one of 15 cm in space got two true tags disputed in two of three.
 The gate is wide, for real sensors' long tails, and it took no account of the step's being unlike its neighbours.
 
-**Fix.** All is in `path/screening/slips.py`.
+**Fix.** All is in `sensors/screening/slips.py`.
 
 - One of the last ten steps that jumps by ten sigmas from those before it, and that the sightings don't confirm, is issued as doubtful.
 - A step that jumps from those on both sides is compared with a smooth one. If two tags span it, all is then quiet, and the χ² falls by the plain gate, it is rejected.

@@ -9,7 +9,7 @@ from the truth, in one case with no conflict listed.
 step cost a χ² of 100 to leave out, against 28 for a survey, so the two never counted as even. The vote that would have caught it was not held, since a hinge
 that tests nothing also touched the far side.
 
-**Fix.** `path/screening/slips.py` puts the mean of its neighbours in place of a leap. If all is then quiet, and was not before, the step is rejected. In the judge, a step that is
+**Fix.** `sensors/screening/slips.py` puts the mean of its neighbours in place of a leap. If all is then quiet, and was not before, the step is rejected. In the judge, a step that is
 in doubt costs its plain limit.
 
 **K11, since covered** (see [false odometry](../false-odometry.md)). A leap with no tag in view, and nothing beyond it to contradict it, is believed: 4 of 24 such mines had a pose or tag over 30 sigma off.

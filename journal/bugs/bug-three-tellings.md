@@ -15,6 +15,6 @@ That put the term from 664 out again, for whose sake the sum had given way. The 
 | a strand for each life | Terms name no author among the items, and two lives' cuts do rest on each other |
 | **a second trial, without the relics that overlap the item which adds most** | 6,642 measurements, and no pin is absent |
 
-**Fix.** `_third_telling` in `evidence/tellings.py`. The trial is made only where tellings disagree and such relics exist, and is taken only if it loses nothing.
+**Fix.** `_third_telling` in `recovery/segmentations.py`. The trial is made only where tellings disagree and such relics exist, and is taken only if it loses nothing.
 
 **Test.** `test_a_third_telling_costs_the_longest_nothing`.

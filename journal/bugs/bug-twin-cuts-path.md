@@ -8,7 +8,7 @@
 that the residuals pointed at, and never a part so short. In a fit bent by 30 m they pointed elsewhere. Releasing a step helped most, though it
 left a huge χ², so the step was rejected as sure. With the path cut, the twin's id joined its second half to the wrong place.
 
-**Fix.** Before a step is blamed, every track with sightings on both sides of it is parted there in turn (`_by_gap` in `path/screening/screening.py`).
+**Fix.** Before a step is blamed, every track with sightings on both sides of it is parted there in turn (`_by_gap` in `sensors/screening/screening.py`).
 
 **Cost.** A few more fits, only when a step is suspected.
 

@@ -9,7 +9,7 @@
 prior counted as issued. Pieces were not compared at all if the log came back before they did.
 
 **Fix.** One rule for all that a life has shared: a log that differs stalls the robot, and leaves its records alone. Raw path
-has marks as terms do. `path/earlier.py` compares every earlier piece and single that the notes don't vouch for.
+has marks as terms do. `identity/earlier.py` compares every earlier piece and single that the notes don't vouch for.
 
 **What lost.** Replacing the singles too. Peers' closures name poses of the old path, and would tie the new one to them.
 A difference that shows late would also have withdrawn evidence before the stall.

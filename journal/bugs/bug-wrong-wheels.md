@@ -10,7 +10,7 @@
 
 A rejected step was at first reason enough to look for a bias. MRCLAM has one of 8% and loses a step now and then, and with those extra selections it didn't settle in two runs.
 
-**Fix.** If a prior or survey is out and a bias is suspected, it is taken out of every piece and step, and those claims are judged (`outliers/debiasing.py`). The verdicts
+**Fix.** If a prior or survey is out and a bias is suspected, it is taken out of every piece and step, and those claims are judged (`sensors/debiasing.py`). The verdicts
 stand if fewer are then out. The belief is the optimum of the claims as stated, with error bars as wide as the surveys show. A bias is suspected if what is in shows it,
 or if three surveys that are well apart agree but for their scale. At first two failed surveys that needed the same bias were enough. A tester, a model, showed that two neighbours with
 one wrong chainage then stretched an honest map by 3 m.

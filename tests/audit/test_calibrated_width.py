@@ -9,9 +9,9 @@ from driftmap.virtual.questions import ask_all
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_calibration import converged
 from tests.engines.clustered.fleet.test_calibration_learnt_later import after_a_tunnel
+from tests.engines.clustered.fleet.test_pose_reports import moved
 from tests.engines.clustered.fleet.test_shared_scale import met_late, scaled
 from tests.engines.clustered.fleet.test_tag_sizes import logs_with
-from tests.engines.clustered.fleet.test_whereabouts import moved
 
 # The fleet, the robot whose scale is wrong, a pose of that robot, and how far along it truly is.
 WRONG_SCALES = {

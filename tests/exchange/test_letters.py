@@ -6,7 +6,7 @@ from itertools import combinations, product
 import pytest
 
 from driftmap.exchange import MemoryArchive
-from driftmap.exchange.routing import listing, toll
+from driftmap.exchange.routing import link_cost, listing
 from driftmap.model.messages import MAX_LETTER_BYTES, Letter
 from tests.exchange.network import Network
 
@@ -142,8 +142,8 @@ def test_a_letter_escapes_robots_that_each_think_another_still_has_a_lost_link(m
         network.link(a, b)
     network.run(20)
     monkeypatch.setattr(listing, "MINOR_LISTS_PER_S", 0.01)  # As in a large fleet.
-    monkeypatch.setattr(toll, "MATTERS_SOURCES", 100)
-    monkeypatch.setattr(toll, "SHAKY_FOR_S", 0)
+    monkeypatch.setattr(link_cost, "MATTERS_SOURCES", 100)
+    monkeypatch.setattr(link_cost, "SHAKY_FOR_S", 0)
     network.run(20)
     network.link(0, 3)
     network.run(5)

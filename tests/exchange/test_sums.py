@@ -213,10 +213,12 @@ def test_a_sum_stays_small_and_shares_boundaries_with_any_older_copy():
         sums.thin(1, overwriting)
         assert len(sums.rows[1]) < 100
         if chance.random() < 0.01:
-            older.append(sums.rungs(1))
-    for rungs in older:
-        start = max((rung for rung in rungs if sums.has_boundary(1, rung)), default=0)
-        assert 28_800 - start <= 2 * (28_800 - rungs[0]) + 32
+            older.append(sums.kept_versions(1))
+    for kept_versions in older:
+        start = max(
+            (kept_version for kept_version in kept_versions if sums.has_boundary(1, kept_version)), default=0
+        )
+        assert 28_800 - start <= 2 * (28_800 - kept_versions[0]) + 32
 
 
 @pytest.mark.parametrize("seed", range(12))

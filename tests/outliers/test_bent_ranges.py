@@ -6,7 +6,7 @@ import numpy as np
 
 from driftmap.gaussian.problem import Problem
 from driftmap.geometry import GROUPS
-from driftmap.outliers.noisy_robots import noisy_robots
+from driftmap.outliers.sensors.noisy_robots import noisy_robots
 from tests.outliers.stories import Laps
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from driftmap.gaussian.covariance import Covariance
 from driftmap.gaussian.table import FLAW_COLUMNS
-from driftmap.outliers import miscalibration
+from driftmap.outliers.sensors import miscalibration
 from tests.outliers.stories import belief_of
 from tests.outliers.test_sums import tunnel
 

@@ -4,7 +4,7 @@ import sqlite3
 from contextlib import closing
 from unittest.mock import patch
 
-from driftmap.engines.clustered.sums import keeping
+from driftmap.engines.clustered.recovery import keeping
 from driftmap.robot.sqlite_disk import NOTES_FILE, SqliteDisk
 from driftmap.system.history import HISTORY, Amended, Appender
 from tests.engines.clustered.fleet.table import Table, demo

@@ -5,9 +5,9 @@ from io import BytesIO
 import numpy as np
 import pytest
 
-from driftmap.engines.clustered.path.calibrating import pool_at
 from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.sensors.calibrating import pool_at
 from driftmap.gaussian.calibration import LAG
 from tests.engines.clustered.fleet.test_calibration import converged
 from tests.open_bugs import open_bug

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 from scipy.linalg import eigvalsh
 
-from driftmap.engines.clustered.answers.separation import windows
+from driftmap.engines.clustered.sensors.separation import windows
 from driftmap.engines.clustered.wire.topics import CAMERA_TOPICS
-from driftmap.outliers.doubts import MapDoubt, doubts_in, numbers_of
+from driftmap.outliers.sensors.doubts import MapDoubt, doubts_in, numbers_of
 from driftmap.robot.queries import JointQuery, Place, RelativeQuery, RobotsQuery
 from tests.engines.clustered.fleet.table import Table
 from tests.verdicts.mines import Camera, Mine, Wheels, cruise, go, stop

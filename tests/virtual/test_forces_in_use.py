@@ -1,6 +1,6 @@
 """Frozen schedules in which a dead robot's two lives left rival terms, and a peer bears their closures.
 
-80: a term of one life is used in place of a sum of the other. 103: relics of terms are used.
+80: a term of one life is used in place of a sum of the other. 103: retained terms are used.
 140: a pin near closures is beyond the end of its robot's log.
 2254: a term lies among promoted closures, on path that has been issued again in other pieces.
 """

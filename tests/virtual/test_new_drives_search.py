@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from driftmap.audit.evidence import lasts_of
-from driftmap.engines.clustered.belief.used_before import UsedBefore
-from driftmap.engines.clustered.evidence.lineages import Lineage
+from driftmap.engines.clustered.identity.lineages import Lineage
+from driftmap.engines.clustered.recovery.used_before import UsedBefore
 from driftmap.engines.clustered.wire.packed_rows import NO_ROWS
 from driftmap.virtual.aims import new_drives
 from driftmap.virtual.new_drives import MixUp

@@ -8,8 +8,8 @@ import pytest
 
 from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.evidence import raw
-from driftmap.engines.clustered.issuing.backlog import Backlog
-from driftmap.engines.clustered.issuing.receipts import Receipts
+from driftmap.engines.clustered.recovery.backlog import Backlog
+from driftmap.engines.clustered.recovery.receipts import Receipts
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian
 from driftmap.engines.clustered.sums.held import HeldSum

@@ -2,7 +2,8 @@
 
 import pytest
 
-from driftmap.engines.clustered.sums import delivery, keeping
+from driftmap.engines.clustered.recovery import keeping
+from driftmap.engines.clustered.sums import delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.virtual.aims import second_lives
 from driftmap.virtual.trial import case_for

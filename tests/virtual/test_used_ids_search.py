@@ -2,7 +2,7 @@
 
 import pytest
 
-from driftmap.engines.clustered.issuing.marks import Marks
+from driftmap.engines.clustered.identity.marks import Marks
 from driftmap.virtual.aims import used_ids
 from driftmap.virtual.used_ids import trial_of
 from tests.open_bugs import open_bug

@@ -20,8 +20,8 @@ from driftmap.exchange.links.channel import (
     Channel,
 )
 from driftmap.exchange.loader import Cargo, Loader, tells
+from driftmap.exchange.routing.link_cost import MATTERS_SOURCES, LinkCost
 from driftmap.exchange.routing.post import Posted
-from driftmap.exchange.routing.toll import MATTERS_SOURCES, Toll
 from driftmap.exchange.shared import KEEN_S, Shared
 from driftmap.exchange.storage.archive import Source
 from driftmap.exchange.summing.fetch import SumFetch
@@ -63,7 +63,7 @@ class Peer:
         self.introduced = False  # Whether all that the neighbour held at first is known.
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
-        self.toll = Toll()
+        self.link_cost = LinkCost()
         self.asked_s, self._heard_s = -math.inf, shared.now_s
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self.in_spine = True
@@ -107,7 +107,7 @@ class Peer:
         if is_near:
             self._loader.small_s, self._has_near_letter = -math.inf, True
         self._wake()
-        self.toll.letter_bytes += len(posted[0].body)
+        self.link_cost.letter_bytes += len(posted[0].body)
         return self._letters.put(posted)
 
     def status(self, now_s: float) -> dict[str, float]:
@@ -163,7 +163,7 @@ class Peer:
             channel.ack_due_s = self.due_s = now_s
         sources = max(following, self.supply.followed)
         is_used = sources >= max(MATTERS_SOURCES, RELAY_SHARE * len(self._shared.routes.reachable))
-        self.toll.review(is_used, self.channel.bytes_sent, self.channel.bytes_per_s, now_s)
+        self.link_cost.review(is_used, self.channel.bytes_sent, self.channel.bytes_per_s, now_s)
         is_due = self.in_spine and now_s >= self._loader.offered_s + self._shared.naps.tempo.offer_gap_s
         if is_due and self._loader.may_have_news():
             self.urge()
@@ -230,7 +230,7 @@ class Peer:
         """Act on what the neighbour has sent to all in range."""
         frame = decode_frame(body)
         parts = self._offers.names.read(frame.heads, frame.parts)
-        self._shared.crier.note_parts(parts, self._shared.hearers())
+        self._shared.broadcaster.note_parts(parts, self._shared.hearers())
         self.inflow.take(Frame(runs=frame.runs, bodies=frame.bodies), now_s)
         self.sum_fetch.take_parts(parts, now_s, self._shared.naps.tempo.grace_s)
         self._wake()
@@ -336,7 +336,7 @@ class Peer:
         if self.stalled:
             trips_s = 2 * (channel.round_trip_s + channel.nap_s + channel.their_nap_s)
             if now_s > channel.waiting_since_s + SHAKY_AFTER_S + trips_s:
-                self.toll.note_silence(now_s)
+                self.link_cost.note_silence(now_s)
         elif now_s >= self._stall_s():
             self.stall(now_s)
 

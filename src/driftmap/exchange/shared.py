@@ -2,28 +2,44 @@
 
 import math
 import random
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
+from typing import Protocol
 
-from driftmap.exchange.crier import MOST_BYTES, Crier
+from driftmap.exchange.broadcaster import MOST_BYTES, Broadcaster
 from driftmap.exchange.flooding.feeders import Feeders
 from driftmap.exchange.flooding.runs import CELL_BYTES, MAX_CELLS
 from driftmap.exchange.flooding.scans import LANES, ROUTE_LANE
 from driftmap.exchange.flooding.streams import Follower, Stream, Streams
+from driftmap.exchange.flooding.supply import Supply
 from driftmap.exchange.routing.listing import Lists
 from driftmap.exchange.routing.post import Post
 from driftmap.exchange.routing.routes import Routes
 from driftmap.exchange.routing.vicinity import Vicinity
 from driftmap.exchange.summing.heads import Part
 from driftmap.exchange.summing.ledger import Ledger
+from driftmap.exchange.summing.supply import SumSupply
 from driftmap.exchange.summing.transfer import Transfer
 from driftmap.exchange.tempo import RELAY_SHARE, Naps
 
-if TYPE_CHECKING:
-    from driftmap.exchange.peer import Peer
-
 KEEN_S = 2.0  # A neighbour that asked this recently is taken to be waiting for offers.
+
+
+class Session(Protocol):
+    """What the sessions with all other neighbours know of one."""
+
+    robot: int
+    asked_s: float
+    in_spine: bool
+    supply: Supply
+    sum_supply: SumSupply
+
+    @property
+    def awaits_answer(self) -> bool: ...
+
+    def remind(self, is_soon: bool) -> None: ...
+
+    def reconsider(self) -> None: ...
 
 
 @dataclass(slots=True)
@@ -33,12 +49,12 @@ class Shared:
     post: Post
     feeders: Feeders
     chance: random.Random
-    peers: dict[int, "Peer"]
+    peers: Mapping[int, Session]
     naps: Naps
     lists: Lists
     vicinity: Vicinity
     one_channel: bool  # Whether neighbours take turns on one channel.
-    crier: Crier
+    broadcaster: Broadcaster
     cry: Callable[[bytes, int], bytes]
     ledger: Ledger = field(init=False)
     now_s: float = 0.0
@@ -54,7 +70,7 @@ class Shared:
         """Whether links outside the spine carry offers only to a neighbour that wants them."""
         return self.one_channel or self.routes.is_large
 
-    def is_pressed(self, peer: "Peer", now_s: float) -> bool:
+    def is_pressed(self, peer: Session, now_s: float) -> bool:
         """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""
         return self.naps.tempo.hurried and now_s < peer.asked_s + KEEN_S
 
@@ -69,7 +85,7 @@ class Shared:
         followers = self._unserved(self.streams.all[number * LANES].followers)
         is_small = len(fresh.data) <= MOST_BYTES and (isinstance(fresh, Part) or fresh.is_whole)
         if self.one_channel and followers and is_small:
-            self.crier.add_part(
+            self.broadcaster.add_part(
                 fresh if isinstance(fresh, Part) else fresh.part(0, fresh.size), (f.robot for f in followers)
             )
         elif followers:
@@ -136,7 +152,7 @@ class Shared:
             start = 0 if stream.lane == ROUTE_LANE else had
             growth_bytes = CELL_BYTES * (self.streams.have[stream.number] - (had or 0))
             if start is not None and (stream.lane == ROUTE_LANE or growth_bytes <= MOST_BYTES):
-                self.crier.add_growth(stream, start, (follower.robot for follower in followers))
+                self.broadcaster.add_growth(stream, start, (follower.robot for follower in followers))
                 for follower in followers:
                     follower.note_sent(stream, start)
                 return

@@ -17,13 +17,13 @@ from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, starts_of
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Ints
-from driftmap.outliers.debiasing import restated
 from driftmap.outliers.gating.cost import ANCHOR, CLOSURE, FOLLOWER, TAG, TIE
 from driftmap.outliers.gating.strain import Strained, freed_of
 from driftmap.outliers.hypotheses.conflicts import Conflict, OtherAnswers
 from driftmap.outliers.hypotheses.stretches import MOST_UNDERSTATED, Rival, errors_of, giving, roots_of
 from driftmap.outliers.moved_tags import select_despite_moves
 from driftmap.outliers.selection import Selection
+from driftmap.outliers.sensors.debiasing import restated
 
 _MOST_TRIES = 8  # Any further rivals are only covered.
 

@@ -18,8 +18,6 @@ from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.solver import solve
 from driftmap.model.arrays import Ints
-from driftmap.outliers.calibration_trial import WITNESSES
-from driftmap.outliers.debiasing import restated, select_despite_bias, with_keyframes
 from driftmap.outliers.gating.cost import TAG
 from driftmap.outliers.gating.strain import freed_of
 from driftmap.outliers.hypotheses.moves import (
@@ -32,8 +30,10 @@ from driftmap.outliers.hypotheses.moves import (
 )
 from driftmap.outliers.hypotheses.suspects import FALSE_ALARM
 from driftmap.outliers.inliers import IN
-from driftmap.outliers.keyframe_errors import keyframe_steps
 from driftmap.outliers.selection import Selection
+from driftmap.outliers.sensors.calibration_trial import WITNESSES
+from driftmap.outliers.sensors.debiasing import restated, select_despite_bias, with_keyframes
+from driftmap.outliers.sensors.keyframe_errors import keyframe_steps
 from driftmap.outliers.structure.joining import IN_VIEW_M
 
 _MOST_MOVED = 0.1  # Of the tags, besides one. More have a common cause.

@@ -16,7 +16,7 @@ from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import ints, owners
 from driftmap.gaussian.solution import Solution
 from driftmap.model.arrays import Floats, Ints
-from driftmap.outliers.calibration_trial import WITNESSES
+from driftmap.outliers.sensors.calibration_trial import WITNESSES
 
 
 class OwnSums:

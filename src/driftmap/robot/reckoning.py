@@ -13,9 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.contract import Draft, Subject
-from driftmap.engines.clustered.wire import singles
-from driftmap.engines.clustered.wire.topics import STATE_TOPIC, topic_of
+from driftmap.engines.clustered.news import has_closure, is_state
 from driftmap.gaussian.widening import MARGIN
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Provenance
@@ -33,7 +31,6 @@ _MOST_UNREAD = 2048  # To follow more would hold up acknowledgements.
 # Sightings that each agree may together show a sensor's error. A steady caller gets fixes in the background,
 # and one that has been away for more than these waits for one.
 _MOST_UNASKED = 256
-_SINGLES = {topic_of(Subject.SINGLE, dim): group for dim, group in GROUPS.items()}
 
 
 class Reckoned(NamedTuple):
@@ -66,14 +63,12 @@ class Reckoner:
         if self._asked < 0 or self.unweighed.first_informed > self._handovers:
             self.expire()
             return
-        said = (record for record in change.added if record.topic != STATE_TOPIC)
-        news = [record for record in said if record not in published or _has_closure(record)]
+        said = (record for record in change.added if not is_state(record))
+        news = [record for record in said if record not in published or has_closure(record)]
         # A record that is itself outdated when it comes may still remove an older one.
         lapsed = {(x.owner, x.topic) for x in change.removed} - {(x.owner, x.topic) for x in change.added}
         if sums or lapsed or news:
-            self.unweighed.add(
-                self._handovers + 1, [*news, *(x for x in change.removed if x.topic != STATE_TOPIC)]
-            )
+            self.unweighed.add(self._handovers + 1, [*news, *(x for x in change.removed if not is_state(x))])
 
     def expire(self) -> None:
         """Only a fix from a later hand-over will do."""
@@ -152,11 +147,3 @@ def _covers_alike(one: Provenance, other: Provenance) -> bool:
     if (one.conflicts, one.disputed, first.keys()) != (other.conflicts, other.disputed, second.keys()):
         return False
     return all(math.isclose(first[name], second[name], rel_tol=MARGIN - 1) for name in first)
-
-
-def _has_closure(record: Record) -> bool:
-    """A closure to a peer comes into its owner's belief only when it is published."""
-    if not record.body or (group := _SINGLES.get(record.topic)) is None:
-        return False
-    said = singles.of_draft(group, Draft(Subject.SINGLE, record.first, record.last, record.body))
-    return any(single.form in (singles.Form.CLOSURE, singles.Form.TRUSTED_CLOSURE) for single in said)

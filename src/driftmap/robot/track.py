@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.chain.chain import noise_roots
 from driftmap.gaussian import regular
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.readings import noise_roots
 from driftmap.gaussian.widening import pose_turns, widened
 from driftmap.geometry import Group
 from driftmap.geometry.group import times

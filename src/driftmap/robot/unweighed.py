@@ -7,27 +7,16 @@ names the robot or a tag around it, or places the map. See journal/quick-only-wh
 
 from collections import deque
 from collections.abc import Iterable
-from functools import lru_cache
 from math import inf
 from typing import NamedTuple
 
-from driftmap.engines.clustered import wire
-from driftmap.engines.clustered.contract import Subject
-from driftmap.engines.clustered.wire.topics import dimension_of_topic, subject_of, topic_of
+from driftmap.engines.clustered.news import RAW, TAME, named_in
 from driftmap.gaussian.factor import MINE
-from driftmap.geometry import GROUPS
 from driftmap.model.messages import Record
 from driftmap.robot.fixes import Fix
 
 LONGEST_S = 10.0  # A steady caller's fixes come at most 5 s apart.
 _MOST = 256
-_RAW = {topic_of(subject, dim) for subject in (Subject.PIECE, Subject.SINGLE) for dim in GROUPS}
-# As with a sum, the owners of these have screened what they say, or they measure nothing.
-_TAME = {
-    topic_of(subject, dim)
-    for subject in (Subject.TERM, Subject.CONDITIONAL, Subject.FORMER, Subject.HEARSAY)
-    for dim in GROUPS
-}
 
 
 class _News(NamedTuple):
@@ -45,8 +34,8 @@ class Unweighed:
         """Sums have come, or those records have come or gone."""
         if not self._news or self._news[-1].handover < handover:
             self._news.append(_News(handover, self._now_s, None))
-        for record in (record for record in records if record.topic not in _TAME):
-            if record.topic not in _RAW:
+        for record in (record for record in records if record.topic not in TAME):
+            if record.topic not in RAW:
                 self.first_informed = handover
             elif record.body:
                 self._news.append(_News(handover, self._now_s, record))
@@ -63,14 +52,5 @@ class Unweighed:
     def may_overturn(self, fix: Fix, robot: int) -> bool:
         if fix.handover < self.first_informed or not fix.is_checked:
             return self.has_any_for(fix)
-        named = (_named_in(news.raw) for news in self._news if news.raw and news.handover > fix.handover)
+        named = (named_in(news.raw) for news in self._news if news.raw and news.handover > fix.handover)
         return any({robot, MINE[0]} & robots or not tags.isdisjoint(fix.near) for robots, tags in named)
-
-
-@lru_cache(maxsize=_MOST)
-def _named_in(record: Record) -> tuple[set[int], set[int]]:
-    """The robots and the tags. A prior or a survey names the mine, which has a robot's number too."""
-    said = wire.statements(GROUPS[dimension_of_topic(record.topic)], record, subject_of(record.topic))
-    factors = [each.claim.factor for each in said if each.claim and each.claim.factor]
-    robots = {robot for factor in factors for robot, _ in (factor.anchor, *factor.poses)}
-    return robots, {tag for factor in factors for tag in factor.landmarks}

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from driftmap.engines.clustered.sums.keeping import CUSTODIANS_TURN, key_of
+from driftmap.engines.clustered.recovery.keeping import CUSTODIANS_TURN, key_of
 from driftmap.engines.clustered.wire.kept import Copy, encode
 from driftmap.engines.clustered.wire.terms import NAME_BYTES
 from driftmap.system.history import HISTORY

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.belief.standby import NOTE
+from driftmap.engines.clustered.recovery.standby import NOTE
 from driftmap.engines.clustered.wire.packed_rows import pack
 
 _BINARY = b"\xc4\xc5\xc6"  # How bytes begin in MessagePack.

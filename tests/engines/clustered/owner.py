@@ -7,7 +7,8 @@ import numpy as np
 from driftmap.audit import batch
 from driftmap.engines.clustered import wire
 from driftmap.engines.clustered.contract import Springs, Subject
-from driftmap.engines.clustered.path import Path, PathView
+from driftmap.engines.clustered.path.path import Path
+from driftmap.engines.clustered.path.view import PathView
 from driftmap.gaussian.factor import MINE
 from driftmap.gaussian.symmetric import unpacked
 from driftmap.geometry import GROUPS

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from driftmap.audit import batch
-from driftmap.engines.clustered.answers import Answers
+from driftmap.engines.clustered.answers.answers import Answers
 from driftmap.engines.clustered.evidence.anonymous import rows_of
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Evidence, UnanswerableError

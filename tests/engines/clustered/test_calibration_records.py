@@ -6,9 +6,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from driftmap.engines.clustered.path import calibrating
 from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.sensors import calibrating
 from driftmap.engines.clustered.wire import bits, calibrations
 from driftmap.engines.clustered.wire.calibrations import camera_bytes, camera_in
 from driftmap.gaussian.calibration import MOUNT, Calibration, Camera, Hindsight, Mount, likely_errors, slides

@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.path.screening import screening
+from driftmap.engines.clustered.sensors.screening import screening
 from tests.engines.clustered.drives import chain_of, drive
 
 TAGS, ON_A_VEHICLE = 60, 33

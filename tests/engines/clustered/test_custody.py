@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import PathTerm
 from driftmap.engines.clustered.evidence.shared import OneRobots
-from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.membership import Membership
 from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.terms import Addressed, Reassembly, letters_of
@@ -50,14 +50,16 @@ class Robot:
                 self.told[name] = len(log)
         self.holdings.add(news)
 
-    def drive(self, company, rng):
+    def drive(self, membership, rng):
         """Each piece has seqs 1 to 99 of its hundred, and its joint has the one before."""
         ids, first = np.arange(self.at, self.at + 5), 100 * self.issued
         piece = tunnel.message(ids, TAGS[ids], rng)
         weak = Gaussian(piece.landmarks, piece.points, piece.information / 50, piece.vector)
         needs = [(self.number, first - 1), (self.number, first + 1)]
         joint = tunnel.term(first, first, weak, needs=needs) if first else None
-        self.delivery.add_path(PathTerm(tunnel.term(first + bool(first), first + 99, piece), joint), company)
+        self.delivery.add_path(
+            PathTerm(tunnel.term(first + bool(first), first + 99, piece), joint), membership
+        )
         self.at, self.issued = (self.at + 2) % (len(TAGS) - 5), self.issued + 1
 
 
@@ -79,18 +81,18 @@ class Fleet:
 
     def _step(self, robot, group, driving, post):
         hops = {other.number: abs(other.at - robot.at) // 20 for other in group}
-        company = Company((robot.number, robot.life), hops, {r.number: r.life for r in group}, True)
+        membership = Membership((robot.number, robot.life), hops, {r.number: r.life for r in group}, True)
         if driving and (self.now_s + robot.number) % 5 == 0:
-            robot.drive(company, self.rng)
-        sent = robot.delivery.step(company, self.now_s, expects_more=False, at_rest=not driving)
+            robot.drive(membership, self.rng)
+        sent = robot.delivery.step(membership, self.now_s, expects_more=False, at_rest=not driving)
         robot.notes = {key: value for key, value in (robot.notes | sent.notes).items() if value}
         robot.flooded |= {draft.first: draft.body for draft in sent.drafts}
         for letter in post:
             if letter.recipient == robot.number and letter.sender in hops and self.draw.random() > self.loss:
                 robot.custodian.offer(letter.sender, Reassembly().read(letter), self.now_s)
-        step = robot.custodian.step(company, self.now_s)
+        step = robot.custodian.step(membership, self.now_s)
         self.post += sent.letters + step.letters
-        for increment in step.increments + (robot.custodian.tidy(company, self.now_s) if driving else []):
+        for increment in step.increments + (robot.custodian.tidy(membership, self.now_s) if driving else []):
             log = robot.logs.setdefault(increment.sum, [])
             assert increment.version == len(log) + 1
             theirs = [
@@ -247,7 +249,7 @@ def test_of_two_lives_terms_that_overlap_the_owner_counts_only_the_one_that_is_b
 def test_a_closures_term_needs_its_owners_path_even_if_no_sum_has_that_any_more():
     robot, force = Robot(0, 0), Gaussian(np.arange(4), TAGS[:4], None, np.ones(8))
     term = tunnel.term(50, 50, force, needs=[(0, 49), (1, 7)])
-    robot.delivery.add_closures([(49, term)], Company((0, 1), {0: 0}, {}, True), backlog=-1)
+    robot.delivery.add_closures([(49, term)], Membership((0, 1), {0: 0}, {}, True), backlog=-1)
     assert robot.delivery.pending[50].term.share.account.needs.tolist() == [[0, 49, 49], [1, 7, 7]]
 
 
@@ -276,7 +278,7 @@ def test_the_log_says_once_why_a_sum_is_dropped(caplog):
 
 
 def test_the_sums_are_put_in_order_once_for_each_change(monkeypatch):
-    """A fleet that is short of cores has relics of many owners, and asks for each of them in one step."""
+    """A fleet that is short of cores retains records of many owners, and asks for each in one step."""
     holdings, orderings, in_order = Holdings(0), [], Holdings._in_order
     monkeypatch.setattr(Holdings, "_in_order", lambda *given: orderings.append(1) or in_order(*given))
     for name in 1, 2:

@@ -8,12 +8,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from driftmap.engines.clustered.belief import standby
 from driftmap.engines.clustered.contract import Subject
-from driftmap.engines.clustered.evidence.partly_summed import PartlySummed
 from driftmap.engines.clustered.evidence.raw import RawRecords
+from driftmap.engines.clustered.recovery import standby
+from driftmap.engines.clustered.recovery.partly_summed import PartlySummed
 from driftmap.engines.clustered.sums.coverage import Coverage, rows_meet, within_rows, without_rows
-from driftmap.engines.clustered.sums.held import BOUNDARY, FORMER, INNER
+from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, OLD_BOUNDARY
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire.packed_rows import unpack
 from driftmap.engines.clustered.wire.sums import Account, Head, Share, Version, decode, merged_rows
@@ -120,15 +120,18 @@ def plainly_believed(holdings):
     """By side: its measurements. Each boundary falls back until what is left of it has all that it needs."""
     accounts = {(name, side): holdings.sums[name].account(side) for name, side in holdings.unskipped()}
     parts = {side: [(seqs_in(x.ranges), seqs_in(x.needs))] for side, x in accounts.items()}
-    formers = sorted(holdings.formers, key=lambda x: (-x.account.size, x.body))
+    old_boundaries = sorted(holdings.old_boundaries, key=lambda x: (-x.account.size, x.body))
     while True:
         met = {seq for some in parts.values() for seqs, _ in some for seq in seqs}
         side = next((side for side, some in parts.items() if any(needs - met for _, needs in some)), None)
         if side is None:
             return {side: set().union(*(seqs for seqs, _ in some)) for side, some in parts.items() if some}
         del parts[side]
-        free, found = seqs_in(accounts[side[0], BOUNDARY].ranges), parts.setdefault((side[0], FORMER), [])
-        for seqs, needs in ((seqs_in(x.account.ranges), seqs_in(x.account.needs)) for x in formers):
+        free, found = (
+            seqs_in(accounts[side[0], BOUNDARY].ranges),
+            parts.setdefault((side[0], OLD_BOUNDARY), []),
+        )
+        for seqs, needs in ((seqs_in(x.account.ranges), seqs_in(x.account.needs)) for x in old_boundaries):
             if seqs <= free and needs <= met:
                 found.append((seqs, needs))
                 free -= seqs
@@ -156,7 +159,7 @@ def test_sums_that_are_taken_as_they_come_are_believed_as_if_chosen_afresh(seed,
         used = set().union(*believed.values())
         assert everything == {*map(tuple, rows_of(used).tolist())}
         assert (holdings.setbacks > before[1]) == (holdings.upsets > before[2] or not before[0] <= used)
-        holdings.forget_spent_formers()
+        holdings.forget_spent_old_boundaries()
 
 
 def test_only_a_term_that_the_believed_sums_have_in_part_is_displaced():

@@ -4,7 +4,7 @@ import pytest
 
 from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.contract import Cover, Subject, Term
-from driftmap.engines.clustered.path import PathView
+from driftmap.engines.clustered.path.view import PathView
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.message import Gaussian
 from driftmap.geometry import GROUPS

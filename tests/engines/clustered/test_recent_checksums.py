@@ -2,7 +2,7 @@
 
 import msgspec
 
-from driftmap.engines.clustered.issuing.checksums import Checksums, digit_of
+from driftmap.engines.clustered.identity.checksums import Checksums, digit_of
 from tests.engines.clustered.fleet.table import demo
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.path.screening.screening import snooped
+from driftmap.engines.clustered.sensors.screening.screening import snooped
 from driftmap.model.measurements import Sighting
 from tests.engines.clustered.drives import chain_of, drive
 

@@ -2,7 +2,7 @@ import pytest
 
 from driftmap.engines.clustered.chain.easing import is_doubtful
 from driftmap.engines.clustered.chain.fit import Fit
-from driftmap.engines.clustered.path.screening import screening
+from driftmap.engines.clustered.sensors.screening import screening
 from tests.engines.clustered.drives import chain_of, drive
 
 

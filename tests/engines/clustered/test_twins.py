@@ -8,7 +8,7 @@ import pytest
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.evidence.anonymous import rows_of
-from driftmap.engines.clustered.path.screening import screening
+from driftmap.engines.clustered.sensors.screening import screening
 from driftmap.engines.clustered.sums.discord import clash
 from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.sums.shape import Shape

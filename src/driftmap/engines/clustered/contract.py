@@ -68,15 +68,15 @@ class Subject(IntEnum):
     SINGLE = 2  # Seqs: priors, surveys, promoted closures and the like, as they were measured.
     TERM = 3  # A number of the owner's: a term that no sum has taken.
     STATE = 4  # Nothing: how far the owner has got.
-    RELIC = 5  # A checksum: another robot's record, which has gone with no successor.
+    RETAINED = 5  # A checksum: another robot's record, which has gone with no successor.
     VOID = 6  # Twice a sum's name, plus a side: no belief can use it, so its owners are to issue it again.
     RECEIPT = 7  # A checksum: a term that a sum has taken, so that every belief can take it out again.
     INHERITED = 8  # As an earlier release counted: a piece or a pull of its own kind.
     UNCOUNTED = 9  # Nothing: how many closures of an earlier release pull at the owner's path.
     LINEAGE = 10  # A life and a count: which log it has.
     CAMERA = 12  # Nothing: what the owner has found of its camera.
-    FORMER = 15  # A checksum: a sum's boundary as it was before it came to need what no neighbour has.
-    HEARSAY = 16  # Another robot's id: its last state that can be placed, if the newest can't.
+    OLD_BOUNDARY = 15  # A checksum: a sum's boundary as it was before it came to need what no neighbour has.
+    RELAYED_POSES = 16  # Another robot's id: its last state that can be placed, if the newest can't.
     EARLY = 17  # Nothing: lives whose conditionals an earlier release had used before their time.
 
 

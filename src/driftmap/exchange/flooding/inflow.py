@@ -63,7 +63,7 @@ class Inflow:
         if self._theirs[number] < run.stop:
             self._theirs[number] = run.stop
         if shared.one_channel:
-            shared.crier.note_run(stream, run.stop, shared.hearers())
+            shared.broadcaster.note_run(stream, run.stop, shared.hearers())
         asked = self._fetch.was_asked(stream, run, now_s)
         if (asked or stream.lane == ROUTE_LANE or not streams.full) and streams.take_in(stream, run):
             self._supply.note_held(number, run.stop)

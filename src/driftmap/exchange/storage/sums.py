@@ -67,7 +67,7 @@ class Sums:
     def has_boundary(self, sum_: int, version: int) -> bool:
         return self._place(sum_, version) is not None
 
-    def rungs(self, sum_: int) -> list[int]:
+    def kept_versions(self, sum_: int) -> list[int]:
         """The boundaries above 0, the newest first."""
         return [difference.stop for difference in reversed(self.rows.get(sum_, ()))]
 

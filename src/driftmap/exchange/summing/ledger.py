@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sums import UNTHINNED, Compose, Difference, NetNews
-from driftmap.exchange.summing import rungs
+from driftmap.exchange.summing import kept_versions
 from driftmap.exchange.summing.heads import FRESH_VERSIONS, NO_ORIGIN, Part
 from driftmap.exchange.summing.landings import Landings
 from driftmap.exchange.summing.transfer import MAX_BYTES, Transfer
@@ -195,8 +195,8 @@ class Ledger:
     def ask_for(self, sum_: int, serial: int, is_near: bool) -> SumAsk:
         self.asked.add(sum_)
         self.sums.thin(sum_, self._compose, self._served.get(sum_, 0))  # A disk gives them back as they came.
-        ask = SumAsk(sum_, serial, rungs.write(self.sums.rungs(sum_)), is_near)
-        ask.absorbed = 0 if ask.rungs else self.versions.get(sum_, 0)
+        ask = SumAsk(sum_, serial, kept_versions.write(self.sums.kept_versions(sum_)), is_near)
+        ask.absorbed = 0 if ask.kept_versions else self.versions.get(sum_, 0)
         usable = (t for t in self.transfers.get(sum_, ()) if self.sums.has_boundary(sum_, t.start))
         if begun := max(usable, key=lambda transfer: len(transfer.data), default=None):
             ask.resume = begun.start, begun.stop, begun.check, len(begun.data)
@@ -210,7 +210,7 @@ class Ledger:
     def answer(self, ask: SumAsk, is_bridge: bool) -> tuple[Transfer, int] | None:
         """What to send, and from which byte. Beyond a bridge all get the same, so it goes in one piece."""
         sum_, held, coming = ask.sum, self.sums.held(ask.sum), self.coming(ask.sum)
-        theirs = [*rungs.read(ask.rungs), 0]
+        theirs = [*kept_versions.read(ask.kept_versions), 0]
         version = max(theirs[0], ask.absorbed)
         if ask.resume:
             start, stop, check, offset = ask.resume
@@ -222,19 +222,26 @@ class Ledger:
                 and offset < begun.size
             ):
                 return begun, offset
-        start = next(rung for rung in theirs if self.sums.has_boundary(sum_, rung))
+        start = next(kept_version for kept_version in theirs if self.sums.has_boundary(sum_, kept_version))
         if coming and coming.stop > version and coming.start in theirs and coming.start >= start:
             return coming, 0
         if held <= version:
             return None
         landing = 0 if held - start <= FRESH_VERSIONS else held if is_bridge else self.landings.of(sum_)
-        stop = next((rung for rung in self.sums.rungs(sum_) if version < rung <= landing), 0)
+        stop = next(
+            (
+                kept_version
+                for kept_version in self.sums.kept_versions(sum_)
+                if version < kept_version <= landing
+            ),
+            0,
+        )
         transfer = self._between(sum_, start, stop) if stop else self.following(sum_, start, version)
         return (transfer, 0) if transfer else None
 
     def following(self, sum_: int, start: int, version: int) -> Transfer | None:
         """The next difference from a boundary that passes a version: as it came, unless several follow."""
-        later = [*takewhile(version.__lt__, self.sums.rungs(sum_))]
+        later = [*takewhile(version.__lt__, self.sums.kept_versions(sum_))]
         if not later or not self.sums.has_boundary(sum_, start):
             return None
         return self._between(sum_, start, later[-1 if len(later) <= MOST_UNJOINED else 0])

@@ -90,7 +90,9 @@ class SumSupply:
             has_room = self.asks + len(self._parked) < MAX_ORDERS and len(self._serials) < MAX_SUMS
             if ask.serial > self._serials.get(ask.sum, 0) and has_room:
                 self._serials[ask.sum] = ask.serial
-                if not ask.rungs and self._theirs.pop(ask.sum, 0):  # It may have dropped the sum as absorbed.
+                if not ask.kept_versions and self._theirs.pop(
+                    ask.sum, 0
+                ):  # It may have dropped the sum as absorbed.
                     self._ledger.is_offer_withdrawn = True
                 self._asked[ask.is_near].append(Order(ask.sum, ask))
                 self.asks += 1

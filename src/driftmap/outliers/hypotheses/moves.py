@@ -26,7 +26,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.chi_squared import Tester
 from driftmap.outliers.hypotheses.resolution import VOUCHING
 from driftmap.outliers.hypotheses.suspects import FALSE_ALARM, FEWEST_TRACKS
-from driftmap.outliers.stated_errors import eras_of
+from driftmap.outliers.sensors.stated_errors import eras_of
 from driftmap.outliers.structure import forest
 
 _WORTH_A_TEST = 1e-3  # The chance of one cut's score, with all else held still.

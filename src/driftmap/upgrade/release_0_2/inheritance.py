@@ -1,4 +1,4 @@
-"""Gives an engine the records of release 0.2 as today's relics, and withdraws its own once they are replaced.
+"""Gives an engine release 0.2's records as retained ones, and withdraws its own once they are replaced.
 
 A record's place in its owner's stream depends on its length, so the archive can't be rewritten: peers would
 no longer agree on what they hold. The old records therefore stay there, and still reach every robot. Those of
@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from driftmap.engines.base import Outbox
 from driftmap.engines.clustered.engine import ClusteredEngine
-from driftmap.engines.clustered.wire import relics
-from driftmap.engines.clustered.wire.topics import RELIC_TOPICS, dimension_of_topic
+from driftmap.engines.clustered.wire import retained_records
+from driftmap.engines.clustered.wire.topics import RETAINED_TOPICS, dimension_of_topic
 from driftmap.model.messages import Change, Record
 from driftmap.upgrade.release_0_2.records import PIECE_TOPICS, TOPICS, converted
 
@@ -23,7 +23,9 @@ _NOBODY = -1  # Who floods them, as far as the engine knows.
 class Inheritance:
     def __init__(self, robot: int, engine: ClusteredEngine) -> None:
         self._robot, self._engine = robot, engine
-        self._relics: dict[Record, Record] = {}  # By old record, while it is live or its relic is in use.
+        self._retained: dict[
+            Record, Record
+        ] = {}  # By old record, while it is live or its retained record is in use.
         self._live: set[Record] = set()
         self._own: set[Record] = set()  # Those that are live, and that it has not withdrawn.
         self._revision = 0  # The highest of its own.
@@ -41,29 +43,32 @@ class Inheritance:
         self._own.difference_update(removed)
         self._own.update(record for record in added if record.owner == self._robot)
         change = change.where(lambda record: record.topic not in TOPICS or bool(record.body))
-        return Change([*map(self._as_relic, change.removed)], [*map(self._as_relic, change.added)])
+        return Change([*map(self._as_retained, change.removed)], [*map(self._as_retained, change.added)])
 
     def amend(self, outbox: Outbox) -> None:
-        """After a step. The archive is to keep the old records whose relics are in use."""
-        if not self._relics:
+        """After a step. The archive is to keep the old records whose retained records are in use."""
+        if not self._retained:
             return
-        in_use = {old for old, relic in self._relics.items() if self._engine.has_use_for(relic)}
+        in_use = {old for old, retained in self._retained.items() if self._engine.has_use_for(retained)}
         outbox.records += self._withdrawals(in_use)
         outbox.relics = {*outbox.relics, *in_use}
-        self._relics = {old: x for old, x in self._relics.items() if old in self._live or old in in_use}
+        self._retained = {old: x for old, x in self._retained.items() if old in self._live or old in in_use}
 
-    def _as_relic(self, record: Record) -> Record:
-        """Releases 0.3 and 0.4 flooded some as relics themselves."""
+    def _as_retained(self, record: Record) -> Record:
+        """Releases 0.3 and 0.4 flooded some as retained records themselves."""
         if record.topic in TOPICS:
-            relic = self._relics[record] = self._relics.get(record) or converted(record)
-            topic, span = RELIC_TOPICS[dimension_of_topic(record.topic) - 2], relics.span_of(relic)
-            return Record(_NOBODY, topic, span, span, 0, relics.to_bytes(relic))
+            retained = self._retained[record] = self._retained.get(record) or converted(record)
+            topic, span = (
+                RETAINED_TOPICS[dimension_of_topic(record.topic) - 2],
+                retained_records.span_of(retained),
+            )
+            return Record(_NOBODY, topic, span, span, 0, retained_records.to_bytes(retained))
         if (
-            record.topic in RELIC_TOPICS
+            record.topic in RETAINED_TOPICS
             and record.body
-            and (old := relics.from_bytes(record.body)).topic in TOPICS
+            and (old := retained_records.from_bytes(record.body)).topic in TOPICS
         ):
-            return replace(record, body=relics.to_bytes(converted(old)))
+            return replace(record, body=retained_records.to_bytes(converted(old)))
         return record
 
     def _withdrawals(self, in_use: Set[Record]) -> list[Record]:

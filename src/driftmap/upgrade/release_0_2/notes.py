@@ -6,14 +6,14 @@ from collections.abc import Iterator, Mapping
 import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.evidence.relics import NOTE as RELIC_NOTE
-from driftmap.engines.clustered.evidence.relics import key_of
-from driftmap.engines.clustered.issuing.pulls import NOTE, Load
-from driftmap.engines.clustered.wire import relics
+from driftmap.engines.clustered.old_releases.pulls import NOTE, Load
+from driftmap.engines.clustered.recovery.retained_records import NOTE as RETAINED_NOTE
+from driftmap.engines.clustered.recovery.retained_records import key_of
+from driftmap.engines.clustered.wire import retained_records
 from driftmap.upgrade.release_0_2.records import TOPICS, converted
 
 _KEYS = re.compile(rb"[rv]|k.{4}|[Pl].{8}", re.DOTALL)
-_FORCES_NOTE = b"forces of 0.2"  # Of releases 0.3 and 0.4, which also noted its records as relics.
+_FORCES_NOTE = b"forces of 0.2"  # Of releases 0.3 and 0.4, which also noted its records as retained records.
 
 _Row = tuple[int, int, int, bytes]  # The closure's owner and seq, the own pose, and the force.
 
@@ -26,9 +26,9 @@ def converted_notes(robot: int, notes: Mapping[bytes, bytes]) -> dict[bytes, byt
         change[_FORCES_NOTE] = None
     if rows:
         change[NOTE] = msgspec.msgpack.encode([Load(*row[:3], _force_of(row[3])) for row in rows])
-    for key in (key for key in notes if key.startswith(RELIC_NOTE)):
-        if (old := relics.from_bytes(notes[key])).topic in TOPICS:
-            change |= {key: None, key_of(relic := converted(old)): relics.to_bytes(relic)}
+    for key in (key for key in notes if key.startswith(RETAINED_NOTE)):
+        if (old := retained_records.from_bytes(notes[key])).topic in TOPICS:
+            change |= {key: None, key_of(retained := converted(old)): retained_records.to_bytes(retained)}
     return change
 
 

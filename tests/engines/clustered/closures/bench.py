@@ -7,9 +7,9 @@ import numpy as np
 import qdldl
 from scipy import sparse
 
-from driftmap.engines.clustered.chain.chain import noise_roots
 from driftmap.engines.clustered.chain.window import Window, grown
-from driftmap.engines.clustered.closures import Closures
+from driftmap.engines.clustered.closures.closures import Closures
+from driftmap.gaussian.readings import noise_roots
 from driftmap.geometry import GROUPS
 from driftmap.geometry.group import times
 from driftmap.model.beliefs import Estimates

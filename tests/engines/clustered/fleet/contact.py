@@ -32,7 +32,7 @@ def moments(fleet, robot, donor, seed, sums_last=False, with_standby=False):
     """A snapshot after each record or sum that the donor hands over. It leaves the robot of no further use.
 
     Each owner's records come in order, and all else in any order. With odd seeds sums hurry.
-    As a rule the robot gives its newest belief, whatever that lacks: see `belief/standby.py`.
+    As a rule the robot gives its newest belief, whatever that lacks: see `recovery/standby.py`.
     """
     ours, theirs = (fleet.hosts[each].disk.archive for each in (robot, donor))
     engine, chance, sums = fleet.engine(robot), random.Random(seed), theirs.sums

@@ -2,12 +2,12 @@
 
 import pytest
 
-from driftmap.engines.clustered.issuing.reporting import Reporting
+from driftmap.engines.clustered.peers.reporting import Reporting
 from driftmap.model.measurements import Odometry
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_planners_covers import PRIOR
-from tests.engines.clustered.fleet.test_whereabouts import others
+from tests.engines.clustered.fleet.test_pose_reports import others
 from tests.open_bugs import with_control
 
 
@@ -54,7 +54,7 @@ def test_a_clock_that_was_wrongly_put_forward_before_a_restart_leaves_no_trace(w
 def test_a_start_reports_the_pose_whose_report_a_power_loss_took(monkeypatch):
     table = Table({0: [], 1: renumbered([PRIOR, *drive(2, 600)])})
     with monkeypatch.context() as patch:
-        patch.setattr(Reporting, "whereabouts", lambda *_: None)
+        patch.setattr(Reporting, "pose_report", lambda *_: None)
         table.run_until(13.0)
     assert 1 in table.included(0) and not others(table, 0)
     table.reboot(1)

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.evidence.raw import RawRecords
-from driftmap.engines.clustered.evidence.relics import Relics
 from driftmap.engines.clustered.issuing.own_records import OwnRecords
+from driftmap.engines.clustered.recovery.retained_records import RetainedRecords
 from driftmap.engines.clustered.sums import delivery
-from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.membership import Membership
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.geometry import GROUPS
 from driftmap.model.messages import Change
@@ -109,12 +109,14 @@ def test_only_at_rest_is_a_flooded_term_tested_against_every_version_of_a_sum(cu
 
 def first_flood_s(term, robot, stop_s):
     """By one of eight holders, who have heard the term withdrawn and have yet to get its sum."""
-    raw, company = RawRecords(GROUPS[2]), Company((robot, 1), dict.fromkeys(range(2, 10), 1), {}, True)
-    relics = Relics(GROUPS[2], robot, Holdings(robot), raw, {})
+    raw, membership = RawRecords(GROUPS[2]), Membership((robot, 1), dict.fromkeys(range(2, 10), 1), {}, True)
+    retained_records = RetainedRecords(GROUPS[2], robot, Holdings(robot), raw, {})
     for change in Change([], [term]), Change([term], []):
-        relics.absorb(change)
+        retained_records.absorb(change)
         raw.apply(change)
-    return next(t for t in range(1000) if relics.step(company, t >= stop_s, t, lambda _: False).drafts)
+    return next(
+        t for t in range(1000) if retained_records.step(membership, t >= stop_s, t, lambda _: False).drafts
+    )
 
 
 def test_in_mid_shift_the_first_holder_has_a_minute_in_which_to_pass_a_relic_on(term):
@@ -125,7 +127,7 @@ def test_after_the_stop_the_holders_still_take_turns(term):
     assert [first_flood_s(term, robot, stop_s=50) for robot in (2, 3, 5)] == [0, 52, 54]
 
 
-@pytest.mark.parametrize("subject", [Subject.RELIC, Subject.FORMER])
+@pytest.mark.parametrize("subject", [Subject.RETAINED, Subject.OLD_BOUNDARY])
 def test_what_has_been_passed_on_and_withdrawn_leaves_one_record(subject):
     own, peer, topic = OwnRecords(0, 1), Spans(), topic_of(subject, 2)
     spans = [n * 0x9E3779B97F4A7C15 % 2**56 for n in range(1, 41)]

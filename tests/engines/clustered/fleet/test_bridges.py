@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import Subject
-from driftmap.engines.clustered.evidence.bridges import bridges
 from driftmap.engines.clustered.evidence.raw import items_in
+from driftmap.engines.clustered.recovery.bridges import bridges
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import PosePrior

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.wire.topics import RELIC_TOPICS
+from driftmap.engines.clustered.wire.topics import RETAINED_TOPICS
 from driftmap.model.measurements import Sighting
 from driftmap.model.source import LinkEvent
 from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, lost, moments
@@ -58,11 +58,13 @@ def test_what_was_withdrawn_outlasts_a_restart_spreads_and_goes_when_its_sum_com
     table.heal()
     table.run_for(10.0)
     assert table.rest().included(2) == table.included(1)
-    assert any(record.body for record in table.hosts[2].disk.archive.live() if record.topic in RELIC_TOPICS)
+    assert any(
+        record.body for record in table.hosts[2].disk.archive.live() if record.topic in RETAINED_TOPICS
+    )
     table.restart(0)
     table.run_for(10.0)
     table.rest().assert_exact(within_m=0.01)
-    assert not any(x.body for x in table.hosts[2].disk.archive.live() if x.topic in RELIC_TOPICS)
+    assert not any(x.body for x in table.hosts[2].disk.archive.live() if x.topic in RETAINED_TOPICS)
 
 
 @pytest.mark.parametrize("seed", [1, 3])

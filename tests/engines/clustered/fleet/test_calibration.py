@@ -10,8 +10,8 @@ from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.wire.topics import subject_of
 from driftmap.formats import open_source
 from driftmap.model.measurements import Odometry, Sighting
-from driftmap.outliers import debiasing
 from driftmap.outliers.inliers import REJECTED
+from driftmap.outliers.sensors import debiasing
 from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.questions import ask_all
 from tests.audit.test_drift import widened

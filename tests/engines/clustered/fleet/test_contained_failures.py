@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from driftmap.engines.clustered.answers import Answers
+from driftmap.engines.clustered.answers.answers import Answers
 from driftmap.engines.clustered.belief.believing import Believer
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.mapper import Mapper

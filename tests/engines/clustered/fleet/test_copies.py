@@ -1,7 +1,7 @@
 """Robots are given the same survey at every pass. Only the first is flooded."""
 
 from driftmap.engines.clustered.contract import Subject
-from driftmap.engines.clustered.evidence.relics import Relics
+from driftmap.engines.clustered.recovery.retained_records import RetainedRecords
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.measurements import Survey
 from driftmap.model.messages import Change
@@ -45,7 +45,9 @@ def test_the_copies_of_a_wrong_survey_are_rejected_with_it():
 
 
 def test_a_copy_is_flooded_once_its_original_has_gone(monkeypatch):
-    monkeypatch.setattr(Relics, "absorb", lambda *_: None)  # As with a disk, it leaves nothing behind.
+    monkeypatch.setattr(
+        RetainedRecords, "absorb", lambda *_: None
+    )  # As with a disk, it leaves nothing behind.
     table = Table({0: surveyed(0, [1]), 1: surveyed(1, [12]), 2: []}).rest()
     (_, seq), copy = surveys_in(table)
     original = next(

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.issuing import witness
-from driftmap.engines.clustered.issuing.marks import Marks
+from driftmap.engines.clustered.identity import witness
+from driftmap.engines.clustered.identity.marks import Marks
 from driftmap.engines.clustered.wire.lineage import Trail
 from driftmap.model.measurements import Odometry
 from tests.engines.clustered.fleet.table import Table, renumbered

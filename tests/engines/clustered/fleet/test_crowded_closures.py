@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.evidence import relics
+from driftmap.engines.clustered.recovery import retained_records
 from driftmap.model.measurements import Closure, Odometry, PosePrior
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, demo, renumbered
@@ -62,13 +62,13 @@ def test_a_hopeless_crowd_is_promoted_without_letters():
 
 
 def test_a_crowds_records_are_not_all_read_again_whenever_one_is_replaced(monkeypatch):
-    read, fullest = [], relics.fullest
+    read, fullest = [], retained_records.fullest
 
     def counting(holdings, live, *rest, **options):
         read.append(len(live := [*live]))
         return fullest(holdings, live, *rest, **options)
 
-    monkeypatch.setattr(relics, "fullest", counting)
+    monkeypatch.setattr(retained_records, "fullest", counting)
     table = Table(demo(3, duration_s=35, **{"mine.length_m": 40, "rates.closures_per_min": 900})).rest()
     table.assert_exact()
     assert sum(read) < 6 * table.total("raw_records")

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from driftmap.engines.clustered.closures import asking
 from driftmap.engines.clustered.closures.tracks import SIGHT_M, TOP_SPEED_M_S, Moment, Tracks
 from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.wire.pose_report import PoseReport
 from driftmap.engines.clustered.wire.rounding import TICKS_PER_S
 from driftmap.engines.clustered.wire.states import State, span_of
-from driftmap.engines.clustered.wire.whereabouts import Whereabouts
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, PosePrior, Sighting
 from tests.engines.clustered.drives import drive
@@ -87,7 +87,7 @@ def test_so_is_one_that_a_false_prior_puts_far_away():
 def radii_m(reports, pose, by=None, life=7):
     tracks = Tracks()
     for t, reported in reports:
-        where = Whereabouts(reported, t, t * TICKS_PER_S)
+        where = PoseReport(reported, t, t * TICKS_PER_S)
         tracks.add(PEER, span_of(7), t, State({}, shift_s=t, where=where).to_bytes())
     return [x.radius_m - SIGHT_M for x in tracks.around(PEER, life, pose, by)]
 

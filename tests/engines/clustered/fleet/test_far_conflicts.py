@@ -10,7 +10,7 @@ from driftmap.robot.queries import PosesQuery
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_every_route import faults_against, post, quick_pose
-from tests.engines.clustered.fleet.test_whereabouts import prior_at
+from tests.engines.clustered.fleet.test_pose_reports import prior_at
 
 
 def waits_beside_a_conflict(dim, priors, aside_m):

@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.path.screening import misreads, screening
+from driftmap.engines.clustered.sensors.screening import misreads, screening
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Odometry, Sighting
 from tests.engines.clustered.drives import chain_of, drive, tag_at

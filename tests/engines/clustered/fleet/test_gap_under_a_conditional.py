@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.path.planner import Planner
-from driftmap.engines.clustered.wire import relics
+from driftmap.engines.clustered.wire import retained_records
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.messages import Change, Record
 from tests.engines.clustered.fleet.table import Table
@@ -37,8 +37,8 @@ def test_the_first_lifes_conditional_does_not_count_beside_that_raw_path(monkeyp
         lambda self, x, *ends: (None, False) if x.first == PIN else summand(self, x, *ends),
     )
     table = told_in([range(PIN), [PIN], range(PIN + 1, 240)])
-    before, span = table.engine(0).poses(PIN, PIN, 1), relics.span_of(record)
-    flooded = Record(1, topic_of(Subject.RELIC, 2), span, span, 0, relics.to_bytes(record))
+    before, span = table.engine(0).poses(PIN, PIN, 1), retained_records.span_of(record)
+    flooded = Record(1, topic_of(Subject.RETAINED, 2), span, span, 0, retained_records.to_bytes(record))
     table.engine(0).absorb(Change([], [flooded]))
     assert (table.engine(0).poses(PIN, PIN, 1).covariances == before.covariances).all()
 
@@ -47,7 +47,7 @@ def test_nor_beside_a_step_that_is_left_out():
     wanted = 0, topic_of(Subject.CONDITIONAL, 2), PIN
     (record,) = (x for x in told_in([range(240)]).records[::-1] if (x.owner, x.topic, x.first) == wanted)
     table = told_in([range(240)], slip_m=1.0)
-    before, span = table.snapshot(1), relics.span_of(record)
-    flooded = Record(0, topic_of(Subject.RELIC, 2), span, span, 0, relics.to_bytes(record))
+    before, span = table.snapshot(1), retained_records.span_of(record)
+    flooded = Record(0, topic_of(Subject.RETAINED, 2), span, span, 0, retained_records.to_bytes(record))
     table.engine(1).absorb(Change([], [flooded]))
     table.assert_same(before)

@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
-from driftmap.engines.clustered.issuing.checksums import Checksums
+from driftmap.engines.clustered.identity.checksums import Checksums
 from driftmap.engines.clustered.path.candidate import Screener
 from driftmap.engines.clustered.path.planner import Planner
 from driftmap.formats import open_source

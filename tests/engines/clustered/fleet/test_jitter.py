@@ -5,7 +5,7 @@ from functools import cached_property
 import numpy as np
 import pytest
 
-from driftmap.engines.clustered.path.calibration_pool import Pool, Shown
+from driftmap.engines.clustered.sensors.calibration_pool import Pool, Shown
 from driftmap.geometry import GROUPS
 from tests.engines.clustered.fleet.rides import Ride
 from tests.engines.clustered.fleet.test_calibration import converged

@@ -25,7 +25,7 @@ def test_it_still_has_what_was_withdrawn_though_the_owner_is_dead():
         table.reboot(1)
         table.run_for(1.0)
     assert lost(before, table.rest().snapshot(1)) == {}
-    assert set(table.hosts[1].disk.archive.replaced) == table.engine(1)._mapper._relics.records()
+    assert set(table.hosts[1].disk.archive.replaced) == table.engine(1)._mapper._retained.records()
     table.restart(0)
     table.run_for(10.0)
     assert table.rest().hosts[1].disk.archive.replaced == []

@@ -2,13 +2,13 @@
 
 import pytest
 
-from driftmap.engines.clustered.issuing import stating
+from driftmap.engines.clustered.peers import stating
 from driftmap.engines.clustered.wire.topics import STATE_TOPIC
 from driftmap.model.source import LinkEvent
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_pose_reports import PRIOR, assert_judged_right, others
 from tests.engines.clustered.fleet.test_where_the_others_are import passed_on
-from tests.engines.clustered.fleet.test_whereabouts import PRIOR, assert_judged_right, others
 
 DRIVER, NEIGHBOURS, DISTANT = 0, (1, 2, 3), 4
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.path.screening import screening
+from driftmap.engines.clustered.sensors.screening import screening
 from driftmap.engines.clustered.sums.discord import may_join
 from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.sums.shape import Shape

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.path.candidate import Screener
-from driftmap.engines.clustered.path.screening import misreads
+from driftmap.engines.clustered.sensors.screening import misreads
 from driftmap.model.measurements import Sighting
 from tests.engines.clustered.drives import chain_of, drive
 from tests.engines.clustered.fleet.table import Table, demo, renumbered

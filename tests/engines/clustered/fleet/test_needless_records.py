@@ -53,5 +53,5 @@ def test_those_that_a_stop_has_issued_again_leave_nothing_behind_once_it_comes(m
     table.rest().assert_exact()
     assert flooded(table) > flooded(undisturbed)
     assert table.total("raw_records") == undisturbed.total("raw_records")
-    assert not any(table.engine(robot)._mapper._relics.records() for robot in table.up)
-    assert not any(subject_of(x.topic) is Subject.RELIC for x in table.records)
+    assert not any(table.engine(robot)._mapper._retained.records() for robot in table.up)
+    assert not any(subject_of(x.topic) is Subject.RETAINED for x in table.records)

@@ -2,9 +2,9 @@
 
 import pytest
 
+from driftmap.engines.clustered.identity.checksums import Checksums
+from driftmap.engines.clustered.identity.marks import Marks
 from driftmap.engines.clustered.issuing import own_records
-from driftmap.engines.clustered.issuing.checksums import Checksums
-from driftmap.engines.clustered.issuing.marks import Marks
 from driftmap.model.measurements import Survey
 from driftmap.robot.disk import MemoryDisk
 from tests.engines.clustered.drives import tag_at

@@ -20,7 +20,7 @@ from driftmap.robot.unweighed import LONGEST_S
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_every_route import faults_against
-from tests.engines.clustered.fleet.test_whereabouts import prior_at, surveys_at
+from tests.engines.clustered.fleet.test_pose_reports import prior_at, surveys_at
 
 PRIORS = [prior_at(t, 2) for t in (1, 2, 3)]
 CLOSURES = [

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.audit.auditor import Auditor
-from driftmap.engines.clustered.sums import keeping
+from driftmap.engines.clustered.recovery import keeping
 from driftmap.engines.clustered.sums.held import DROPPED_NAMES
 from driftmap.engines.clustered.wire import kept
 from driftmap.engines.clustered.wire.terms import NAME_BYTES, Addressed

@@ -2,8 +2,8 @@
 
 import pytest
 
-from driftmap.engines.clustered.closures.keepers import KEEPERS_NOTES
-from driftmap.engines.clustered.sums.unsealing import ROUND_S
+from driftmap.engines.clustered.recovery.keepers import KEEPERS_NOTES
+from driftmap.engines.clustered.recovery.unsealing import ROUND_S
 from driftmap.model.measurements import Odometry
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure

@@ -4,12 +4,12 @@ import numpy as np
 
 from driftmap.engines.clustered.belief.believing import Believer
 from driftmap.engines.clustered.evidence import evidence
-from driftmap.engines.clustered.path import calibrating
+from driftmap.engines.clustered.sensors import calibrating
 from driftmap.model.messages import Reach
-from driftmap.outliers.miscalibration import Miscalibration
+from driftmap.outliers.sensors.miscalibration import Miscalibration
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
-from tests.engines.clustered.fleet.test_whereabouts import prior_at
+from tests.engines.clustered.fleet.test_pose_reports import prior_at
 
 
 def calls_of(monkeypatch, owner, name):

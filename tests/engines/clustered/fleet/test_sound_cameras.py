@@ -6,9 +6,9 @@ from itertools import takewhile
 import numpy as np
 import pytest
 
-from driftmap.engines.clustered.path.calibrating import pool_at
 from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.sensors.calibrating import pool_at
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
 from tests.engines.clustered.fleet.table import Table, renumbered

@@ -1,11 +1,11 @@
-"""No answer lacks what an earlier one used, while two tellings of a path arrive in parts."""
+"""No answer lacks what an earlier one used, while two segmentations of a path arrive in parts."""
 
 from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.belief import standby
+from driftmap.engines.clustered.recovery import standby
 from driftmap.engines.clustered.sums.coverage import without_rows
 from driftmap.engines.clustered.wire import kept
 from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, lost, moments

@@ -11,8 +11,8 @@ from driftmap.audit.solving import tilts
 from driftmap.virtual.questions import ask, newest_queries
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_pose_reports import prior_at, surveys_at
 from tests.engines.clustered.fleet.test_tilts import GROUP, tilted, with_prior
-from tests.engines.clustered.fleet.test_whereabouts import prior_at, surveys_at
 
 
 def test_a_drive_at_86_degrees_is_at_the_batch_over_its_rolls_and_pitches(monkeypatch):

@@ -1,6 +1,6 @@
 """Summed and raw path by turns, as where a rough gyro leads between tags that are far apart."""
 
-from driftmap.engines.clustered.path.screening.screening import in_one_place
+from driftmap.engines.clustered.sensors.screening.screening import in_one_place
 from driftmap.formats import open_source
 from driftmap.virtual.twists import Twists
 from driftmap.virtual.worlds import World

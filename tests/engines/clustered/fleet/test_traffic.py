@@ -62,4 +62,4 @@ def test_only_two_neighbours_are_given_its_last_mark():
     table.rest()
     confided = [x for x in table.letters[before:] if x.channel == lineage.CHANNEL]
     assert sorted(x.sender for x in confided) == sorted([*table.up] * 2)
-    assert all((said := lineage.Testimony.from_bytes(x.body)).trail and said.mark for x in confided)
+    assert all((said := lineage.Attestation.from_bytes(x.body)).trail and said.mark for x in confided)

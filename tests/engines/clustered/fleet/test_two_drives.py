@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from driftmap.engines.clustered.issuing import bequests
+from driftmap.engines.clustered.identity import migrated_terms
 from driftmap.model.measurements import Closure, PosePrior, Start
 from driftmap.model.source import FaultEvent
 from tests.engines.clustered.fleet.contact import moments
@@ -215,7 +215,7 @@ def test_a_renamed_drive_keeps_its_own_closures_to_an_absent_peer(peer, seed):
         table.restart(OWNER)
     table.run_for(5.0)
     table.rest().assert_exact(within_m=5e-4)
-    assert not any(key.startswith(bequests.NOTE) for key in table.hosts[SECOND].disk.notes())
+    assert not any(key.startswith(migrated_terms.NOTE) for key in table.hosts[SECOND].disk.notes())
 
 
 def test_so_does_one_that_is_numbered_anew():

@@ -1,4 +1,4 @@
-"""A robot loses its disk and shares its path again, and its peers hold a part of each telling."""
+"""A robot loses its disk and shares its path again, and its peers hold a part of each segmentation."""
 
 import pytest
 from msgspec.structs import replace
@@ -56,7 +56,7 @@ def test_a_conditional_of_the_second_life_does_not_take_back_a_pin_that_it_knows
     assert_each_is_right(snapshots, table.logs)
 
 
-def assert_both_tellings_are_kept(monkeypatch, summed_poses, pins, is_raw):
+def assert_both_segmentations_are_kept(monkeypatch, summed_poses, pins, is_raw):
     """Robot 1 holds the first life's sum, and robot 2 the second's path. They meet after its death."""
     log = located(700, 0, **SPARSE)
     early = [m for m in log if getattr(m, "pose", getattr(m, "to", 0)) < summed_poses]
@@ -87,16 +87,16 @@ def assert_both_tellings_are_kept(monkeypatch, summed_poses, pins, is_raw):
 
 @pytest.mark.parametrize("pins", [(), (100, 104, 200, 299)])
 def test_raw_path_of_the_second_life_goes_on_from_the_first_ones_sum(pins, monkeypatch):
-    assert_both_tellings_are_kept(monkeypatch, 300, pins, lambda pose: True)
+    assert_both_segmentations_are_kept(monkeypatch, 300, pins, lambda pose: True)
 
 
 @pytest.mark.parametrize("pins", [(290,), (280, 295, 300, 304)])
 def test_a_pin_near_the_end_of_that_raw_path_is_held_by_the_summed_path_beyond(pins, monkeypatch):
-    assert_both_tellings_are_kept(monkeypatch, 700, pins, lambda pose: pose < 300)
+    assert_both_segmentations_are_kept(monkeypatch, 700, pins, lambda pose: pose < 300)
 
 
 def test_a_piece_of_the_second_life_is_used_though_the_first_ones_sum_ends_inside_it(monkeypatch):
-    assert_both_tellings_are_kept(monkeypatch, 280, (), lambda pose: True)
+    assert_both_segmentations_are_kept(monkeypatch, 280, (), lambda pose: True)
 
 
 @pytest.mark.parametrize("mishap", ["power loss", "lost notes"])

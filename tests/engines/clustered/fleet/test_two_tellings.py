@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.sums import delivery
-from driftmap.engines.clustered.wire import relics
+from driftmap.engines.clustered.wire import retained_records
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.messages import Change, Reach, Record
 from driftmap.virtual.trial import Trial
@@ -109,9 +109,9 @@ def test_a_relic_gives_way_to_a_longer_one():
     table = Table({1: located(20, 2), 2: []}).rest()
     for revision, part in enumerate([log[:400], log]):
         (term,) = (x for x in Table({0: part}).rest().records if x.topic == topic_of(Subject.TERM, 2))
-        relic = replace(term, revision=revision)
-        span = relics.span_of(relic)
-        flooded = Record(2, topic_of(Subject.RELIC, 2), span, span, 0, relics.to_bytes(relic))
+        retained = replace(term, revision=revision)
+        span = retained_records.span_of(retained)
+        flooded = Record(2, topic_of(Subject.RETAINED, 2), span, span, 0, retained_records.to_bytes(retained))
         table.engine(1).absorb(Change([], [flooded]))
     table.engine(1).step(table.now_s, Reach({1: 0}))
     assert table.engine(1)._mapper.solving.coverage().ranges(0).tolist() == [[1, log[-1].seq]]

@@ -7,7 +7,7 @@ from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.wire import lineage, singles
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, span_of
-from driftmap.engines.clustered.wire.topics import STATE_TOPIC, TESTIMONY_TOPIC, topic_of
+from driftmap.engines.clustered.wire.topics import ATTESTATION_TOPIC, STATE_TOPIC, topic_of
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure
 from driftmap.model.messages import Change, Record
@@ -65,7 +65,7 @@ def test_in_a_large_fleet_it_outlasts_word_of_strangers_but_not_a_restart():
     life, of_other, of_itself = (
         said(1, STATE_TOPIC, LIFE_SPAN),
         *(
-            said(1, TESTIMONY_TOPIC, 9, lineage.Testimony(robot, 7, None, heard_s=5).to_bytes())
+            said(1, ATTESTATION_TOPIC, 9, lineage.Attestation(robot, 7, None, heard_s=5).to_bytes())
             for robot in (2, 0)
         ),
     )

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from driftmap.engines.clustered.wire import lineage, terms
 from driftmap.engines.clustered.wire.states import State, life_of
-from driftmap.engines.clustered.wire.topics import HEARSAY_TOPIC, STATE_TOPIC, TESTIMONY_TOPIC
+from driftmap.engines.clustered.wire.topics import ATTESTATION_TOPIC, RELAYED_POSES_TOPIC, STATE_TOPIC
 from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.model.measurements import Sighting
 from driftmap.robot.queries import PosesQuery
@@ -17,7 +17,7 @@ from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_calibration import seen_late
 from tests.engines.clustered.fleet.test_planners_covers import PRIOR, closure, spun
-from tests.engines.clustered.fleet.test_whereabouts import others, surveys_at
+from tests.engines.clustered.fleet.test_pose_reports import others, surveys_at
 
 
 def late_camera(log):
@@ -82,8 +82,8 @@ def until_a_report_has_outrun_its_path(table):
 def passed_on(table, robot):
     """The records in its archive that have another robot's state."""
     live = [record for record in table.hosts[robot].disk.archive.live() if record.body]
-    old = [x for x in live if x.topic == TESTIMONY_TOPIC and lineage.Testimony.from_bytes(x.body).state]
-    return old + [record for record in live if record.topic == HEARSAY_TOPIC]
+    old = [x for x in live if x.topic == ATTESTATION_TOPIC and lineage.Attestation.from_bytes(x.body).state]
+    return old + [record for record in live if record.topic == RELAYED_POSES_TOPIC]
 
 
 def test_a_newcomer_lists_a_vehicle_whose_last_report_came_without_its_path():
@@ -116,7 +116,7 @@ def test_nothing_is_passed_on_where_the_map_has_the_reports_tags(from_s):
     assert others(table, 2)[1]["id"] > 700
 
 
-def with_testimonies_of_release_0_6():
+def with_attestations_of_release_0_6():
     """Each holder has passed on every state of the explorer's but the last, which can't be placed."""
     table = until_a_report_has_outrun_its_path(explorer_behind_a_mapper())
     table.isolate(1)
@@ -124,10 +124,10 @@ def with_testimonies_of_release_0_6():
     life, newest = life_of(earlier[-1].first), State.from_bytes(earlier[-1].body, with_where=True)
     last = max(newest.marks)
     states = [newest._replace(marks={seq: seq % 7}) for seq in range(last - 20, last)] + [newest]
-    said = [lineage.Testimony(1, life, max(x.marks.items()), x.to_bytes()) for x in states]
+    said = [lineage.Attestation(1, life, max(x.marks.items()), x.to_bytes()) for x in states]
     for robot in 0, 2:
         table.engine(robot)._pass_on_words = lambda *_: None
-        table.engine(robot)._testify(said)
+        table.engine(robot)._attest(said)
         table.give(robot, [])
     table.run_for(8)
     assert len(passed_on(table, 0)) == len(passed_on(table, 2)) == 42
@@ -135,7 +135,7 @@ def with_testimonies_of_release_0_6():
 
 
 def test_an_upgrade_drops_old_hearsay_for_good_and_loses_no_vehicle():
-    table = with_testimonies_of_release_0_6()
+    table = with_attestations_of_release_0_6()
     before = others(table, 2)[1]["id"]
     for robot in 0, 1, 2:
         table.kill(robot)
@@ -149,7 +149,7 @@ def test_an_upgrade_drops_old_hearsay_for_good_and_loses_no_vehicle():
 
 
 def test_an_upgrade_keeps_all_that_is_said_of_a_robot_with_two_logs():
-    table = with_testimonies_of_release_0_6()
+    table = with_attestations_of_release_0_6()
     table.heal(1)
     table.wipe(1)
     table.restart(1)

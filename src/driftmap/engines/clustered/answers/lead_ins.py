@@ -12,10 +12,10 @@ import numpy as np
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.contract import Forces
-from driftmap.engines.clustered.path import Path
 from driftmap.engines.clustered.path.cuts import LONGEST_POSES
-from driftmap.engines.clustered.path.screening.stands import halted
+from driftmap.engines.clustered.path.path import Path
 from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.sensors.screening.stands import halted
 from driftmap.gaussian.factor import MINE
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.belief import Belief

@@ -5,13 +5,13 @@ Until then only news of the robot itself concerns it. The others may be done onc
 
 from driftmap.engines.clustered.contract import Draft, Subject
 from driftmap.engines.clustered.wire import singles
-from driftmap.engines.clustered.wire.lineage import REDIRECT_SPANS, Testimony
+from driftmap.engines.clustered.wire.lineage import REDIRECT_SPANS, Attestation
 from driftmap.engines.clustered.wire.states import LIFE_SPAN
 from driftmap.engines.clustered.wire.topics import (
-    HEARSAY_TOPIC,
+    ATTESTATION_TOPIC,
     LINEAGE_TOPIC,
+    RELAYED_POSES_TOPIC,
     STATE_TOPIC,
-    TESTIMONY_TOPIC,
     topic_of,
 )
 from driftmap.geometry import GROUPS
@@ -20,10 +20,10 @@ from driftmap.model.messages import Change, Record
 # In a fleet of more robots than this, steps between pieces gather posts. See journal/fewer-steps.md.
 LARGE_FLEET = 32
 _SINGLES = {topic_of(Subject.SINGLE, dim): group for dim, group in GROUPS.items()}
-_OF_THEIR_OWNERS = Subject.CONDITIONAL, Subject.TERM, Subject.RELIC, Subject.FORMER, Subject.CAMERA
-_CAN_WAIT = {HEARSAY_TOPIC, *_SINGLES, *(topic_of(x, dim) for x in _OF_THEIR_OWNERS for dim in GROUPS)}
+_OF_THEIR_OWNERS = Subject.CONDITIONAL, Subject.TERM, Subject.RETAINED, Subject.OLD_BOUNDARY, Subject.CAMERA
+_CAN_WAIT = {RELAYED_POSES_TOPIC, *_SINGLES, *(topic_of(x, dim) for x in _OF_THEIR_OWNERS for dim in GROUPS)}
 # A heal of a large fleet brings hundreds of these. In a small one, a brief contact may hang on any.
-_OF_STRANGERS = {STATE_TOPIC, LINEAGE_TOPIC, TESTIMONY_TOPIC, *(topic_of(Subject.PIECE, x) for x in GROUPS)}
+_OF_STRANGERS = {STATE_TOPIC, LINEAGE_TOPIC, ATTESTATION_TOPIC, *(topic_of(Subject.PIECE, x) for x in GROUPS)}
 
 
 class Vigil:
@@ -47,8 +47,8 @@ class Vigil:
         )
 
     def _is_named_by(self, record: Record) -> bool:
-        if record.topic == TESTIMONY_TOPIC and record.body:
-            return record.first >= REDIRECT_SPANS or Testimony.from_bytes(record.body).robot == self._robot
+        if record.topic == ATTESTATION_TOPIC and record.body:
+            return record.first >= REDIRECT_SPANS or Attestation.from_bytes(record.body).robot == self._robot
         if not record.body or (group := _SINGLES.get(record.topic)) is None:
             return False
         said = singles.of_draft(group, Draft(Subject.SINGLE, record.first, record.last, record.body))

@@ -3,33 +3,14 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import chain as flattened
 from typing import Self
 
 import numpy as np
 
-from driftmap.gaussian import regular
+from driftmap.gaussian.readings import as_rows, noise_roots
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.model.measurements import Noisy, Odometry, Sighting, Tilt
-
-
-def noise_roots(measurements: Sequence[Noisy], size: int) -> Floats:
-    """Each measurement's upper-triangular R with Rᵀ R = information."""
-    ones = [1.0] * size
-    sigmas = [m.sigma or ones for m in measurements]
-    if sigmas and sigmas.count(sigmas[0]) == len(sigmas):  # Most sensors state one noise, and lists are slow.
-        roots = np.tile(np.eye(size) / sigmas[0], (len(sigmas), 1, 1))
-    else:
-        roots = np.eye(size) / _table(sigmas, size)[:, None, :]
-    if full := [i for i, m in enumerate(measurements) if m.sigma is None]:
-        information = np.array([measurements[i].information for i in full])
-        roots[full] = regular.cholesky((information + information.mT) / 2).mT
-    return roots
-
-
-def _table(rows: list[list[float]], size: int) -> Floats:
-    return np.fromiter(flattened.from_iterable(rows), np.float64, len(rows) * size).reshape(-1, size)
+from driftmap.model.measurements import Odometry, Sighting, Tilt
 
 
 @dataclass(frozen=True, eq=False)
@@ -63,7 +44,7 @@ class Steps(_Table):
     @classmethod
     def build(cls, group: Group, steps: Sequence[Odometry]) -> "Steps":
         """One that was posted from the later pose is turned round, which leaves its cost the same."""
-        moves = group.normalised(_table([m.value for m in steps], group.size))
+        moves = group.normalised(as_rows([m.value for m in steps], group.size))
         roots = noise_roots(steps, group.dof)
         if backward := [at for at, m in enumerate(steps) if m.to < m.from_]:
             moves[backward] = group.inverse(moves[backward])
@@ -110,7 +91,7 @@ class Tilts(_Table):
     @classmethod
     def build(cls, tilts: Sequence[Tilt]) -> "Tilts":
         seqs, poses = np.array([(m.seq, m.pose) for m in tilts], dtype=np.int64).reshape(-1, 2).T.copy()
-        return cls(seqs, _table([m.value for m in tilts], 2), noise_roots(tilts, 2), poses).in_order()
+        return cls(seqs, as_rows([m.value for m in tilts], 2), noise_roots(tilts, 2), poses).in_order()
 
     def in_order(self) -> "Tilts":
         return self[np.argsort(self.poses, kind="stable")]
@@ -139,7 +120,7 @@ class Chain:
     def build(cls, group: Group, first: int, steps: Sequence[Odometry], seen: Sequence[Sighting]) -> "Chain":
         sightings = Sightings(
             np.array([m.seq for m in seen], dtype=np.int64),
-            _table([m.value for m in seen], group.dim),
+            as_rows([m.value for m in seen], group.dim),
             noise_roots(seen, group.dim),
             np.array([m.pose for m in seen], dtype=np.int64),
             np.array([m.landmark for m in seen], dtype=np.int64),

@@ -9,8 +9,3 @@ The term has no precision, so no density of cycles can shrink a variance. Each r
 own poses from the messages that it keeps. If the answers change the owner's cavities, as in a crowd, it asks
 again before it makes the terms. A later change is only restated, for the sake of the other robot's pose.
 """
-
-from driftmap.engines.clustered.closures.closures import Closures, ClosureStep
-from driftmap.engines.clustered.closures.poses import PathReader
-
-__all__ = ["ClosureStep", "Closures", "PathReader"]

@@ -5,7 +5,6 @@ from zlib import crc32
 
 import numpy as np
 
-from driftmap.engines.clustered.chain.chain import noise_roots
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.ends import Rows, matrices_of, row_type, vectors_of
@@ -13,6 +12,7 @@ from driftmap.engines.clustered.closures.roots import root_of_sum
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Ask
 from driftmap.gaussian import regular
+from driftmap.gaussian.readings import noise_roots
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure

@@ -8,8 +8,8 @@ import numpy as np
 
 from driftmap.engines.clustered.evidence.hanging import meets
 from driftmap.engines.clustered.evidence.raw import RawRecords
-from driftmap.engines.clustered.evidence.relics import Relics
-from driftmap.engines.clustered.evidence.tellings import fullest
+from driftmap.engines.clustered.recovery.retained_records import RetainedRecords
+from driftmap.engines.clustered.recovery.segmentations import fullest
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
@@ -81,7 +81,8 @@ class Shared:
     """The robot's own terms count from when they are addressed. Ranges are one object until they change.
 
     If its log is shorter than what it has shared, it can't issue again what an overlap costs. Every belief
-    chooses among its tellings. Then it also counts the terms of that choice, and hangs its poses from them.
+    chooses among its segmentations. Then it also counts the terms of that choice, and hangs its poses from
+    them.
     """
 
     def __init__(
@@ -89,12 +90,12 @@ class Shared:
         robot: int,
         holdings: Holdings,
         raw: RawRecords,
-        relics: Relics,
+        retained_records: RetainedRecords,
         delivery: Delivery,
         lives: Mapping[int, int],
     ) -> None:
         self._robot, self._holdings, self._raw, self._delivery = robot, holdings, raw, delivery
-        self._relics, self.lives = relics, lives
+        self._retained, self.lives = retained_records, lives
         self._known: dict[int, OneRobots] = {}
         self._chosen: tuple[object, list[Account]] = None, []
 
@@ -106,7 +107,7 @@ class Shared:
 
     @property
     def _last_told(self) -> int:
-        return max(self._holdings.last_own, self._delivery.last_pending, self._relics.last_own)
+        return max(self._holdings.last_own, self._delivery.last_pending, self._retained.last_own)
 
     def summed(self, robot: int) -> Ints:
         return self._of(robot).summed
@@ -128,7 +129,7 @@ class Shared:
         return merged(np.vstack([self._holdings.ranges(robot), self._raw.ranges(robot), *terms]))
 
     def is_told(self, robot: int, seq: int) -> bool:
-        """Whether any telling has it, in use or not."""
+        """Whether any segmentation has it, in use or not."""
         sums = (self._holdings.sums[x].account(side) for x, side in self._holdings.displaced())
         is_published = within(self.published(robot), np.array([seq]))[0]
         return bool(is_published) or any(meets(account, [(robot, seq, seq)]) for account in sums)
@@ -190,12 +191,12 @@ class Shared:
         if self._last_told <= holdings.logged:
             return []
         if self._chosen[0] != (
-            held := (holdings.version, raw.version, self._relics.version, holdings.logged)
+            held := (holdings.version, raw.version, self._retained.version, holdings.logged)
         ):
             items = [item for items in raw.by_owner[robot].values() for item in items]
-            relics = [item for item in self._relics.items() if item.owner == robot]
+            retained_records = [item for item in self._retained.items() if item.owner == robot]
             pins = {(robot, pose) for pose in raw.pins[robot]}
-            found = fullest(holdings, items, relics, pins=pins, owners={robot})
+            found = fullest(holdings, items, retained_records, pins=pins, owners={robot})
             sums = (holdings.sums[x[0]].account(x[1]) for x in found.sides if x in holdings.skipped)
             terms = (*sums, *(item.account for item in found.items if item.shape))
             self._chosen = held, [account for account in terms if account.ranges[0, 0] == robot]

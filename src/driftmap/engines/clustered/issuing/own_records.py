@@ -16,7 +16,7 @@ ECHO_WAIT_S = 3.0  # The exchange hands a record back at once, unless it holds a
 _LAST = 2**63
 _MERGED = {
     *(Subject.PIECE, Subject.CONDITIONAL, Subject.SINGLE, Subject.TERM),
-    *(Subject.RELIC, Subject.FORMER, Subject.HEARSAY),
+    *(Subject.RETAINED, Subject.OLD_BOUNDARY, Subject.RELAYED_POSES),
 }
 
 

@@ -4,10 +4,10 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from driftmap.engines.clustered.evidence.misplaced import Places
+from driftmap.engines.clustered.recovery.keeping import CUSTODIANS_TURN, KeptTerms
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.held import shape_of_term
 from driftmap.engines.clustered.sums.holdings import Holdings
-from driftmap.engines.clustered.sums.keeping import CUSTODIANS_TURN, KeptTerms
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.model.ranges import without

@@ -11,7 +11,7 @@ from driftmap.engines.clustered.path.summing import FEW_SIGHTINGS
 from driftmap.model.ranges import merged, within
 
 # Where a piece ends depends on the log alone, unless measurements pause. So a life that issues a path again
-# cuts it as the last one did, and a belief can take up the second telling where the first one ends.
+# cuts it as the last one did, and a belief can take up the second segmentation where the first one ends.
 PIECE_POSES, PIECE_S = 300, 15.0  # The second is by the measurements' own times.
 LONGEST_POSES = 2400  # Of one that stands, or creeps, until it has a frame's worth of tags.
 LATE_S = 2.0  # A piece is issued that long after its time is up, even if the log has not got so far.

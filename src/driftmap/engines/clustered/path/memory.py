@@ -9,9 +9,9 @@ import msgspec
 import numpy as np
 
 from driftmap.engines.clustered.path.issued import NO_RANGES
-from driftmap.engines.clustered.path.screening.repeats import Digests
 from driftmap.engines.clustered.path.store import Block
 from driftmap.engines.clustered.path.times import Times
+from driftmap.engines.clustered.sensors.screening.repeats import Digests
 from driftmap.engines.clustered.wire import bits
 from driftmap.engines.clustered.wire.rounding import gaps
 from driftmap.model.arrays import Ints

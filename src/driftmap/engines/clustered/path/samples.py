@@ -13,10 +13,10 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Forces
-from driftmap.engines.clustered.path.calibrating import blocks_behind
 from driftmap.engines.clustered.path.pins import force_checksums
 from driftmap.engines.clustered.path.segments import Linear, Response, Segment, Segments
 from driftmap.engines.clustered.path.store import Block
+from driftmap.engines.clustered.sensors.calibrating import blocks_behind
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.system.history import HISTORY, History

@@ -17,9 +17,9 @@ from driftmap.engines.clustered.chain.sensitivity import covering_spreads
 from driftmap.engines.clustered.chain.window import Window, grown
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import stretches
-from driftmap.engines.clustered.path.calibrating import calibration_at
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.sensors.calibrating import calibration_at
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 

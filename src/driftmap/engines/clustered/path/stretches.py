@@ -8,8 +8,8 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.window import FADED, Window, grown
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path.issued import Issued, among, overlap
-from driftmap.engines.clustered.path.screening.screening import in_one_place
 from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.sensors.screening.screening import in_one_place
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import within
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.chain.chain import Chain, Tilts, noise_roots
+from driftmap.engines.clustered.chain.chain import Chain, Tilts
 from driftmap.engines.clustered.chain.false_tilts import FEWEST, Readings
 from driftmap.engines.clustered.chain.fit import Settled
 from driftmap.engines.clustered.path import stretches
@@ -20,6 +20,7 @@ from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.view import PathView
 from driftmap.gaussian import regular
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.readings import noise_roots
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import within
 

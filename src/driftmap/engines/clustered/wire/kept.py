@@ -1,4 +1,4 @@
-"""Copies of terms, as letters and notes have them: see `sums/keeping.py`."""
+"""Copies of terms, as letters and notes have them: see `recovery/keeping.py`."""
 
 from collections.abc import Sequence
 from hashlib import blake2b

@@ -8,12 +8,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.chain.chain import noise_roots
 from driftmap.engines.clustered.contract import Cover, Draft, Statement, Subject
 from driftmap.engines.clustered.wire import bits, rounding
 from driftmap.engines.clustered.wire.copies import survey_of
 from driftmap.gaussian.calibration import Calibration
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind
+from driftmap.gaussian.readings import noise_roots
 from driftmap.geometry import Group
 from driftmap.geometry.fixes import is_fix
 from driftmap.geometry.vertical import up_of

@@ -19,11 +19,11 @@ def dimension_of_topic(topic: int) -> int:
 
 STATE_TOPIC = topic_of(Subject.STATE, 2)
 LINEAGE_TOPIC = topic_of(Subject.LINEAGE, 2)
-TESTIMONY_TOPIC = LINEAGE_TOPIC + 1  # Neither has a dimension.
-HEARSAY_TOPIC = topic_of(Subject.HEARSAY, 2)  # Nor has this.
+ATTESTATION_TOPIC = LINEAGE_TOPIC + 1  # Neither has a dimension.
+RELAYED_POSES_TOPIC = topic_of(Subject.RELAYED_POSES, 2)  # Nor has this.
 INHERITED_TOPICS = topic_of(Subject.INHERITED, 2), topic_of(Subject.INHERITED, 3)
-RELIC_TOPICS = topic_of(Subject.RELIC, 2), topic_of(Subject.RELIC, 3)
-FORMER_TOPICS = topic_of(Subject.FORMER, 2), topic_of(Subject.FORMER, 3)
+RETAINED_TOPICS = topic_of(Subject.RETAINED, 2), topic_of(Subject.RETAINED, 3)
+OLD_BOUNDARY_TOPICS = topic_of(Subject.OLD_BOUNDARY, 2), topic_of(Subject.OLD_BOUNDARY, 3)
 CAMERA_TOPICS = topic_of(Subject.CAMERA, 2), topic_of(Subject.CAMERA, 3)
 VOID_TOPICS = topic_of(Subject.VOID, 2), topic_of(Subject.VOID, 3)
 RECEIPT_TOPICS = topic_of(Subject.RECEIPT, 2), topic_of(Subject.RECEIPT, 3)

@@ -1,0 +1,1 @@
+"""Evidence that earlier releases issued, and that stays in a fleet for good."""
