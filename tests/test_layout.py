@@ -1,6 +1,8 @@
 """The order of the packages in docs/contributing.md is the order of their imports."""
 
+import ast
 import re
+from importlib import import_module
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
@@ -81,3 +83,13 @@ def test_a_robot_inverts_only_where_rounding_cannot_stop_it():
     plain = [x for x, text in texts.items() if re.search(r"np\.linalg\.(inv|solve|cholesky)\b", text)]
     unguarded = [str(x.relative_to(PACKAGE)) for x in plain if "LinAlgError" not in texts[x]]
     assert not unguarded, "use solve, inverse and cholesky from gaussian/regular.py"
+
+
+def test_every_benchmark_finds_what_it_imports():
+    """No other check reads most of them."""
+    files = sorted((ROOT / "benchmarks").rglob("*.py"))
+    for node in (node for file in files for node in ast.walk(ast.parse(file.read_bytes()))):
+        if isinstance(node, ast.ImportFrom) and node.module.startswith(("driftmap", "benchmarks")):
+            module = import_module(node.module)
+            for name in (alias.name for alias in node.names):
+                assert hasattr(module, name) or import_module(f"{node.module}.{name}")

@@ -22,12 +22,11 @@ import subprocess
 import sys
 from pathlib import Path
 
-from benchmarks.timeline.segmentation import print_timeline
-
 from benchmarks.about import About
 from benchmarks.full_size.cases import CASES, settings_of
 from benchmarks.full_size.onlooker import Onlooker
 from benchmarks.full_size.table import print_course, print_growth, print_hours, print_table
+from benchmarks.timeline.printout import print_timeline
 from benchmarks.timeline.sampling import sampling
 from driftmap.cli.options import KEY_VARIABLE, overrides_from
 from driftmap.world import load_scenario
