@@ -20,7 +20,7 @@ class Shift:
         self.rng, self.dim, self.is_located = np.random.default_rng(seed), 2 + seed % 2, seed % 4 < 2
         self.group = GROUPS[self.dim]
         self.logs = {robot: drive(self.dim, POSES, 2 * seed + robot, spacing_m=5.0) for robot in (0, 1)}
-        self.segmentations, self.false = [], []
+        self.reports, self.false = [], []
         for robot, log in self.logs.items():
             for kind in (Odometry, Sighting):
                 for m in self.rng.choice([m for m in log if isinstance(m, kind)], 8, replace=False):
@@ -70,7 +70,7 @@ class Shift:
         ends = {"pose": closure.peer_pose, "peer": robot, "peer_pose": closure.pose}
         turned = replace(closure, t=closure.t + float(self.rng.choice(DELAYS_S)), value=value, **ends)
         self.logs[closure.peer].append(turned)
-        self.segmentations[-1].append((closure.peer, turned))
+        self.reports[-1].append((closure.peer, turned))
 
     def add(self, robot, kind, pose, late_s=0.0, **fields):
         self.logs[robot].append(m := kind(seq=0, t=pose / POSES_PER_S + late_s, pose=pose, **fields))
@@ -80,7 +80,7 @@ class Shift:
         copies = [replace(m, t=m.t + late_s) for late_s in self.rng.choice(DELAYS_S, 2).tolist()]
         self.logs[robot] += copies
         if is_listed:  # The copies of a survey are all in the evidence, as one claim.
-            self.segmentations.append([(robot, each) for each in (m, *copies)])
+            self.reports.append([(robot, each) for each in (m, *copies)])
 
     def rigid(self, steps):
         group = self.group
@@ -99,8 +99,8 @@ def assert_screened_and_counted_once(seed):
     for robot in table.up:
         rejected = set(map(tuple, table.snapshot(robot).evidence.rejected.tolist()))
         assert [m for owner, m in shift.false if (owner, m.seq) not in rejected] == []
-        in_use = [[m for owner, m in told if (owner, m.seq) not in rejected] for told in shift.segmentations]
-        assert [told for told, used in zip(shift.segmentations, in_use, strict=True) if len(used) != 1] == []
+        in_use = [[m for owner, m in told if (owner, m.seq) not in rejected] for told in shift.reports]
+        assert [told for told, used in zip(shift.reports, in_use, strict=True) if len(used) != 1] == []
     table.assert_exact(0.01, 1e-3)
 
 
