@@ -40,3 +40,8 @@ At the end one robot held 1,287 raw pieces, 1,224 promoted closures and 1,968 co
 The same command then resumed the run. All 80 robots started from their disks at once, and said that they had settled within 45 s.
 The audit of 164 million measurements took 533 s. Promises 1, 2, 3 and 5 held. Promise 4 is unchecked for its time, and the worst error was 1.13 mm. One of 118 million true measurements was rejected.
 The least sigma was 0.9998 of an upper bound on the batch's, where the median was 1.050; that was not traced.
+
+## A rehearsal on twelve small machines
+
+**Question.** Do the steered clock, a power loss with a resumption, and the audit work across real machines? They have run only on one machine's loopback, and a fault in them would waste the 8-hour run of 400 robots.
+Twelve machines of two cores are enough to have some that are not among the first three, which lead. They carry 24 robots for an hour of the shift.
