@@ -105,4 +105,39 @@ In the first two connected runs, every robot solved about twice, since one or tw
 | 5 | 0.6.0 | 25.7 | 16 | 62 | 92 | **4 broken** |
 | 6 | 83e85f2e | 15.2 | 5 | 46 | 91 | all held |
 
-On this seed 0.6.0 also inflates its error bars, to a median of 1.16 times the batch's, which breaks promise 4 whatever the time. The case's own 15 minutes have not been run on this code.
+On this seed 0.6.0 also inflates its error bars, to a median of 1.16 times the batch's, which breaks promise 4 whatever the time.
+
+## The whole 15 minutes
+
+`python -m benchmarks.full_size run underfold --seed 51877 --settle 45 --timeline`, at b75e4dc1: 400 real robots on one machine of 32 cores, for the case's own 15 minutes. One run.
+Until minute 13 the lead's checks used up to eight cores at the lowest priority. From then on nothing else ran.
+
+It took **32.1 s, which breaks promise 4, where the limit is about 4.5 s,** counted as [above](#the-quiet-run-of-e9d2eb4c). The other four promises held.
+
+| seconds until a robot | half | 90% | the last | the tail |
+| --- | --- | --- | --- | --- |
+| has shared all its own | 11.6 | 17.0 | 19.1 | 2.1 |
+| begins the step that settles it | 21.8 | 23.2 | 29.1 | 5.9 |
+| says "settled" | 27.9 | 29.4 | 29.8 | 0.4 |
+| has given a right answer | 30.3 | 31.6 | 32.1 | 0.5 |
+
+| single requests, over the whole run | typical, ms | the slowest 1%, ms |
+| --- | --- | --- |
+| a post is acknowledged | 5.3 | 1,242 |
+| a snapshot | 181 | 7,737 |
+
+| until 90% have answered, a robot | s | | its CPU goes on | ms |
+| --- | --- | --- | --- | --- |
+| computes | 2.1 | | steps until it is done | 429 |
+| waits for a core | 21.2 | | steps while it waits for the others | 260 |
+| waits for the disk, or for its own interpreter meanwhile | 7.8 | | steps that solve | 508 |
+| waits for the radio, for peers or to be asked | 0.5 | | answers | 184 |
+| | | | radio, disk and HTTP | 744 |
+
+Sending is no wait of a robot's own. The tightest cut was busy for 21.7 s, where the state that differed needs 0.3.
+
+**Why the last were last.** None had a fault. Four of the last five to share everything had been agreeing closures for 9 to 12 s, with peers that were as short of cores as they were. The fifth had been done, and took that back.
+
+**The machine was busy before the stop.** For 13 minutes the fleet was in 2 to 8 radio groups, but for one minute, and took 29 to 41 ms a robot-second. In the last two it became one group, and took 51 and 59. With the harness that is 25 cores, and the guest got only 26 of its 32,
+with 300 threads queued for them. So the feed was 13 s behind at the stop, and one engine 18 s. The first 19 s of the settling are that backlog: 30 increments and 20 to 60 records a second for each robot.
+The shifts of two minutes, which settled in 15 to 18 s, had hidden this. What stands in the way is the CPU of a connected fleet in mid-shift, and only then the stop itself.
