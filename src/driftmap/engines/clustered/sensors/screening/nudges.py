@@ -35,7 +35,7 @@ def differs_from_sums(settled: Settled, known: Known) -> bool:
     chain = settled.fit.chain
     if not settled.near or settled.strain < gate(chain.group.dim, _SURVEYED_ALARM):  # None has more than all.
         return False
-    scores = _gains_if_freed(settled)
+    scores = gains_if_freed(settled)
     tails = max(float(np.median(scores[scores > 0])) / gate(chain.group.dim, 0.5), 1.0)
     is_surveyed, dim = [*map(known.is_surveyed, chain.landmarks.tolist())], chain.group.dim
     return bool((scores > tails * np.where(is_surveyed, gate(dim, _SURVEYED_ALARM), gate(dim))).any())
@@ -60,18 +60,12 @@ def knocked_in_view(settled: Settled, tags: Ints, known: Known) -> Ints:
     return NONE
 
 
-def _gains_if_freed(settled: Settled) -> Floats:
-    """By landmark: how far the χ² would fall if the sums meant another one.
-
-    With B their whitened rows, r the residuals of those at the joint fit, and Σ its covariance, that is
-
-        fᵀ M⁻¹ f        where f = Bₖᵀ r,    M = Bₖᵀ Bₖ − Bₖᵀ B Σ Bᵀ Bₖ.
-    """
-    fit, root = settled.fit, settled.shape_root(settled.near)
-    rows = np.vstack([*map(fit.rows_of, settled.near)])
-    by_tag = rows[:, : fit.points.size].reshape(len(rows), *fit.points.shape).transpose(1, 2, 0)
-    forces, yielded = by_tag @ rows[:, -1], by_tag @ rows[:, :-1] @ root
-    return _gains(forces, by_tag @ by_tag.mT - yielded @ yielded.mT)
+def gains_if_freed(settled: Settled) -> Floats:
+    """By landmark: how far the χ² would fall if the sums meant another one."""
+    fit, dof = settled.fit, settled.fit.chain.group.dof
+    near = np.vstack([*map(fit.rows_of, settled.near)])
+    whole = np.vstack([near, fit.eliminated().triangle[dof:-1, dof:], fit.gauge()])
+    return _gains(whole, near[:, : fit.points.size].reshape(len(near), *fit.points.shape))
 
 
 def _gain_by_a_cut(fit: Fit, track: int, near: Sequence[Gaussian] = ()) -> float:
@@ -86,14 +80,20 @@ def _gain_by_a_cut(fit: Fit, track: int, near: Sequence[Gaussian] = ()) -> float
     cuts = own[:, size:-1].reshape(len(own), -1, group.dim)[:, ::-1].cumsum(axis=1)
     whole = np.vstack([np.column_stack([own[:, :size], own[:, -1]]), given])
     whole[: len(own), group.dim * track : group.dim * (track + 1)] += cuts[:, -1]
-    free = np.column_stack([np.pad(cuts.reshape(len(own), -1), ((0, len(given)), (0, 0))), whole[:, -1]])
-    free -= whole[:, :-1] @ np.linalg.lstsq(whole[:, :-1], free)[0]
-    slopes = free[:, :-1].reshape(len(free), -1, group.dim).transpose(1, 2, 0)
-    gain = float(_gains(slopes @ free[:, -1], slopes @ slopes.mT).max())
+    gain = float(_gains(whole, cuts).max())
     left = triangle[-1, -1] ** 2 / max(fit.chain.redundancy - group.dim * len(later), 1)
     return gain / max(float(left), 1.0)
 
 
-def _gains(forces: Floats, held: Floats) -> Floats:
-    held = held + _LEAST_INFORMATION * np.eye(forces.shape[1])
+def _gains(whole: Floats, slopes: Floats) -> Floats:
+    """How far the least χ² of some rows, which end in their residuals, falls with each further point.
+
+    `slopes` is (the first rows, points, dim). What the other unknowns explain is taken out of the residuals,
+    even of a settled fit. Old sums are so sharp that a tenth of a millimetre would pass for a move.
+    """
+    free = np.pad(slopes.reshape(len(slopes), -1), ((0, len(whole) - len(slopes)), (0, 0)))
+    free = np.column_stack([free, whole[:, -1]])
+    free -= whole[:, :-1] @ np.linalg.lstsq(whole[:, :-1], free)[0]
+    slopes = free[:, :-1].reshape(len(free), *slopes.shape[1:]).transpose(1, 2, 0)
+    forces, held = slopes @ free[:, -1], slopes @ slopes.mT + _LEAST_INFORMATION * np.eye(slopes.shape[1])
     return np.einsum("ni,ni->n", forces, regular.solve(held, forces[..., None])[..., 0])
