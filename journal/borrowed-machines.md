@@ -45,3 +45,10 @@ The least sigma was 0.9998 of an upper bound on the batch's, where the median wa
 
 **Question.** Do the steered clock, a power loss with a resumption, and the audit work across real machines? They have run only on one machine's loopback, and a fault in them would waste the 8-hour run of 400 robots.
 Twelve machines of two cores are enough to have some that are not among the first three, which lead. They carry 24 robots for an hour of the shift.
+
+**No answer.** The fleet started, and the clock had risen to 4.6 times real time when the work was interrupted and the machines were lost. No power loss or audit was tried.
+
+## The whole shift on fifty machines
+
+**Question.** Do 400 robots finish 8 hours and keep the five promises, what grows at that size, and does a power loss of a tenth of the machines lose anything? One machine of 32 cores would take five hours for the shift alone, and can't hold the audit.
+Fifty machines of 8 cores give each robot a core, which should end the shift and its audit in about an hour. The shift can be resumed, so the rehearsal's question is asked here too, in its first third.
