@@ -32,11 +32,12 @@ from driftmap.model.answers import (
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Estimates, Joint
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement, decode_as_written, encodable
+from driftmap.model.measurements import Measurement, decode_as_written, encode_batch
 from driftmap.system.tokens import authorization
 
 if TYPE_CHECKING:
     from driftmap.clearance import Clearance
+    from driftmap.keyframes.posting import KeyframePoster
     from driftmap.world.walls import Walls
 
 PoseId = int | Literal["now"]  # "now" is the robot's newest pose.
@@ -133,13 +134,6 @@ def _commas(items: Iterable[object]) -> str:
     return ",".join(map(str, items))
 
 
-def _plain(value: object) -> object:
-    """Lets measurements hold NumPy arrays and scalars."""
-    if isinstance(value, np.ndarray | np.generic):
-        return value.tolist()
-    raise TypeError(f"a measurement can't hold a {type(value).__name__}")
-
-
 class RobotClient:
     """One connection to one robot. Use one client in each thread."""
 
@@ -174,12 +168,19 @@ class RobotClient:
         """
         rest = iter(measurements)
         while True:
-            batch = list(map(encodable, islice(rest, POST_MEASUREMENTS)))
+            batch = list(islice(rest, POST_MEASUREMENTS))
             is_last = len(batch) < POST_MEASUREMENTS
             target = "/v1/measurements?pause=true" if pause and is_last else "/v1/measurements"
-            reply = self._call("POST", target, msgspec.json.encode(batch, enc_hook=_plain))
+            reply = self._call("POST", target, encode_batch(batch))
             if is_last:
                 return msgspec.json.decode(reply, type=answers.Acknowledgement).acknowledged
+
+    def keyframes(self) -> "KeyframePoster":
+        """For odometry from keyframes: its `post` turns that into steps, which the robot can sum."""
+        from driftmap.keyframes.posting import KeyframePoster  # It needs SciPy.
+
+        status = self.status()
+        return KeyframePoster(status.robot, status.acknowledged + 1, self.measurements, self.post)
 
     def measurements(self, first_seq: int = 0) -> Iterator[Measurement]:
         """The stored measurements from this `seq` on. They keep their extra fields, as attributes."""
@@ -249,7 +250,7 @@ class RobotClient:
         self, route: ArrayLike, walls: "Walls", confidence: float = 0.95, radius_m: float = 0.0
     ) -> "Clearance":
         """How far a vehicle of that radius stays from the walls, on straight legs between those points."""
-        from driftmap.clearance import clearance_of  # Nothing else here needs SciPy or Shapely.
+        from driftmap.clearance import clearance_of  # It needs SciPy and Shapely.
 
         def protection_m(tags: Ints) -> float:
             groups = np.array_split(tags, len(tags) // _JOINT_TAGS + 1)

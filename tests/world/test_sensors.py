@@ -49,7 +49,12 @@ def test_a_forward_camera_sights_just_the_tags_ahead(dimension):
 @pytest.mark.parametrize("dimension", [2, 3])
 def test_steps_come_from_keyframes_that_are_as_far_apart_as_is_set(dimension):
     shift = demo(
-        noise__understated=0, dimension=dimension, robots=2, rates__keyframe_m=1.5, rates__loading_s=10
+        noise__understated=0,
+        dimension=dimension,
+        robots=2,
+        rates__keyframe_m=1.5,
+        rates__loading_s=10,
+        keyframes="kept",
     )
     group, steps = GROUPS[dimension], [m for robot, m in of_kind(shift, Odometry) if robot == 1]
     path, (starts, ends) = (

@@ -36,7 +36,7 @@ def convert(
     overrides = options.overrides_from(settings)
     with Display() as display:
         display.show("reading the input")
-        source = open_source(*input, robots=robots, seed=seed, overrides=overrides)
+        source = open_source(*input, robots=robots, seed=seed, overrides=overrides, keyframes="steps")
         for note in getattr(source, "notes", ()):
             display.say(f"note: {note}")
         is_random = isinstance(source, Shift) or overrides.keys() & {"radio.flapping", "radio.outages"}

@@ -142,7 +142,7 @@ class Recording:
         self._about = (
             decoded_json(self._files["about.json"], About) if "about.json" in self._files else About()
         )
-        self._delay_s = 0.0
+        self._delay_s, self.has_keyframes = 0.0, False
         self._skipped_s, self._last_measurement_s = self._check_streams()
         self.start_s, self.grid = self._about.start_s + self._skipped_s, self._about.grid
         self.drawing_origin, self.leads_s = self._about.drawing_origin, self._about.leads_s
@@ -239,6 +239,7 @@ class Recording:
                 raise error_at(path, number, f"seq is {measurement.seq} where {seq} comes next")
             timeline.add(number, measurement)
         timeline.finish()
+        self.has_keyframes |= timeline.has_keyframes
         if timeline.first_line and robot in self.stations:
             raise InputError(f"{path}: radio.json makes this robot a station, and those measure nothing")
         if not timeline.first_line and robot not in self.stations:

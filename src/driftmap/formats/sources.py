@@ -9,6 +9,7 @@ from driftmap.formats.data_set import DataSet
 from driftmap.formats.dpgo import read_dpgo
 from driftmap.formats.g2o import read_g2o
 from driftmap.formats.jrl import read_jrl
+from driftmap.formats.keyframes import Stepped
 from driftmap.formats.mrclam import mrclam_files, read_mrclam
 from driftmap.formats.pose_graph import Options, PoseGraph
 from driftmap.formats.recording import Recording
@@ -26,10 +27,12 @@ def open_source(
     robots: int | None = None,
     seed: int | None = None,
     overrides: Mapping[str, object] | None = None,
+    keyframes: str = "kept",
 ) -> Source:
     """Opens a built-in scenario, a scenario file, a recording, a data set or bags. Raises `InputError`.
 
     `overrides` holds a scenario's dotted keys, or a data set's `Options`. Any input takes `radio.*`.
+    `keyframes` is what becomes of a recording's, unless `overrides` has that key.
     """
     path, overrides = Path(name_or_path), overrides or {}
     paths = [path, *map(Path, more_bags)]
@@ -56,15 +59,25 @@ def open_source(
                 raise InputError("a bag is one robot's, so leave out --robots; `convert` takes several bags")
             return Bags(paths, overrides, radio)
         if (path / "robots").is_dir():
-            if overrides:
-                raise InputError(
-                    f"{path} is a recording, which takes radio.* but no setting {next(iter(overrides))}"
-                )
-            return Recording(path, radio, robots)
+            return _recording(path, radio, robots, {"keyframes": keyframes, **overrides})
         read = partial(_graph_in, path, Options.of(overrides))
         return DataSet(path.resolve().name, read(), robots, radio, read)
     except OSError as error:
         raise InputError(f"{error.filename or path}: {error.strerror}") from None
+
+
+def _recording(path: Path, radio: Radio, robots: int | None, settings: dict[str, object]) -> Recording:
+    if (keyframes := settings.pop("keyframes")) not in ("steps", "kept"):
+        raise InputError(f"keyframes is {keyframes!r}, and must be steps or kept")
+    if settings:
+        raise InputError(f"{path} is a recording, which takes radio.* but no setting {next(iter(settings))}")
+    recording = Recording(path, radio, robots)
+    if recording.has_keyframes and keyframes == "kept":
+        recording.notes.append(
+            "odometry from keyframes is never summed, so a long shift will fall behind; "
+            "to turn it into steps, set keyframes=steps"
+        )
+    return Stepped(recording) if recording.has_keyframes and keyframes == "steps" else recording
 
 
 def _graph_in(path: Path, options: Options) -> PoseGraph:

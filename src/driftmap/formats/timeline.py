@@ -12,6 +12,7 @@ from driftmap.model.measurements import Measurement, Odometry, PosePrior, Start
 LONGEST_WAIT_S = 600.0  # A longer wait for the first measurement is skipped, and a later one gets a note.
 CLOCK_JUMP_S = 86_400.0  # No shift has a day's silence in it.
 SLOW_POSE_S, SLOW_POSES = 10.0, 10  # So many poses that far apart suggest times in milliseconds.
+_FEW_BRANCHES = 10
 _LONG_WAIT = "and the replay waits as long"
 
 
@@ -35,7 +36,13 @@ class Timeline:
         self._first_pose, self._newest_pose, self._newest_pose_s = -1, -1, -math.inf
         self._period_s = math.inf  # Between the last two poses. A stop lengthens either this or the mean.
         self._poses, self._old_end = 0, -1  # The second is where the last step between old poses ended.
+        self._branches = 0  # Steps to new poses that are not from the newest.
         self._return: tuple[int, Odometry] | None = None  # The last step and its line, if it began anew.
+
+    @property
+    def has_keyframes(self) -> bool:
+        """A few branches, as to a charger or a sensor's pose, are no such thing."""
+        return self._branches > max(_FEW_BRANCHES, self._poses / _FEW_BRANCHES)
 
     def add(self, line: int, item: Measurement) -> None:
         if not self.first_line:
@@ -57,6 +64,7 @@ class Timeline:
         """Odometry may join two old poses, but a path that is driven again under old ids is a restart."""
         earlier, later = sorted((step.from_, step.to))
         is_old = later < self._newest_pose
+        self._branches += step.from_ < self._newest_pose < step.to
         if earlier < self._first_pose < self._newest_pose:
             raise self._restart(line, step)
         if is_old and self._return and self._drives_on(self._return[1], step):

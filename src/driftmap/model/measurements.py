@@ -167,8 +167,15 @@ def encodable(measurement: object) -> object:
     return fields | escaped
 
 
-def encode_batch(measurements: Iterable[Measurement]) -> bytes:
-    return msgspec.json.encode(list(map(encodable, measurements)))
+def encode_batch(measurements: Iterable[object]) -> bytes:
+    """They may be mappings, and may hold NumPy's arrays and scalars."""
+    return msgspec.json.encode(list(map(encodable, measurements)), enc_hook=_listed)
+
+
+def _listed(value: Any) -> object:
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"a measurement can't hold a {type(value).__name__}")
+    return value.tolist()
 
 
 def excess_of(text: bytes) -> str:

@@ -10,6 +10,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, field
 
+from driftmap.keyframes.moving import ROUGH_M, ROUGH_RAD
 from driftmap.model.errors import InputError, json_flaw
 
 BUILT_IN = Path(__file__).parent / "scenarios"
@@ -172,6 +173,7 @@ class Scenario(Section, frozen=True):
     duration_s: Annotated[float, Meta(gt=0, le=1e6)] = 300.0
     dimension: Literal[2, 3] = 2
     evenly_spread_at: Literal["start", "end"] = "end"
+    keyframes: Literal["steps", "kept"] = "steps"  # What the vehicles make of odometry from keyframes.
     mine: MineSettings = field(default_factory=MineSettings)
     tags: TagSettings = field(default_factory=TagSettings)
     control: ControlSettings = field(default_factory=ControlSettings)
@@ -186,6 +188,14 @@ class Scenario(Section, frozen=True):
     @property
     def length_m(self) -> float:
         return self.mine.length_m or self.robots * self.mine.per_robot_m
+
+    @property
+    def has_leaves(self) -> bool:
+        """Whether the poses between keyframes are left out. Rough readings can't be moved, and need them."""
+        noise = self.noise
+        is_sharp = max(noise.sighting_rad, noise.tilt_rad) < ROUGH_RAD
+        is_sharp &= max(noise.sighting_m, noise.closure_m, noise.closure_rad) < ROUGH_M
+        return bool(self.rates.keyframe_m) and self.keyframes == "steps" and is_sharp
 
     def named_robots(self) -> list[tuple[str, int]]:
         """Those that faults and partitions name, each with its key."""

@@ -144,13 +144,18 @@ class Shift:
         for robot in self.robots if robots is None else robots:
             if robot in self.stations:
                 continue
-            poses = np.arange(0, world.planner.pose_counts[robot], SNAPSHOT_POSE_STEP)
+            poses = self.poses_of(robot)[::SNAPSHOT_POSE_STEP]
             truth.poses[robot] = dict(
                 zip(poses.tolist(), self.true_poses(robot, poses).tolist(), strict=True)
             )
             if self.scenario.outliers != OutlierSettings() or self.scenario.tags.moved:
                 truth.false += [(robot, seq) for seq in Stream(world, robot).false_seqs()]
         return truth
+
+    def poses_of(self, robot: int) -> Ints:
+        """The ids of those in its log."""
+        poses = np.arange(self._world.planner.pose_counts[robot])
+        return poses[~self._world.is_leaf(robot, poses)]
 
     def true_poses(self, robot: int, poses: Ints | Sequence[int]) -> Floats:
         return self._world.placed(self._world.true_poses(robot, np.asarray(poses, dtype=np.int64)))

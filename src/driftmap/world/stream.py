@@ -9,7 +9,9 @@ from dataclasses import dataclass
 from itertools import islice
 
 import numpy as np
+from msgspec.structs import replace
 
+from driftmap.keyframes.folding import Folder
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure, Measurement, Odometry, PosePrior, Sighting, Start, Survey
 from driftmap.world.chance import Chance
@@ -42,6 +44,20 @@ class World:
         """Relative to `origin`."""
         return self.routes.poses(robot, poses / self.scenario.rates.poses_per_s)
 
+    def keyframes(self, robot: int, poses: Ints) -> Ints:
+        """The pose from which each of those is measured."""
+        rates, before = self.scenario.rates, np.maximum(poses - 1, 0)
+        if not rates.keyframe_m:
+            return before
+        marked_s = self.routes.marked_s(robot, before / rates.poses_per_s, rates.keyframe_m)
+        return np.ceil(marked_s * rates.poses_per_s).astype(np.int64).clip(0, before)
+
+    def is_leaf(self, robot: int, poses: Ints) -> Bools:
+        """Those that the log lacks, since what they measure is moved to their keyframes."""
+        if not self.scenario.has_leaves:
+            return np.zeros(len(poses), np.bool_)
+        return (self.keyframes(robot, poses + 1) < poses) & (poses + 1 < self.planner.pose_counts[robot])
+
     def placed(self, values: Floats) -> Floats:
         """Poses or points in the mine's frame."""
         return values + np.pad(self.origin, (0, values.shape[-1] - len(self.origin)))
@@ -60,6 +76,7 @@ class Plan:
     survey_tag: Ints
     closures: Closures
     tilt_pose: Ints
+    is_leaf: Bools  # By pose. The step to one is measured, but not posted.
 
     @property
     def pose_of_each(self) -> Ints:
@@ -69,7 +86,8 @@ class Plan:
     @property
     def order(self) -> Ints:
         """From the list by kind to the order of `seq`."""
-        return np.argsort(self.pose_of_each, kind="stable")
+        order = np.argsort(self.pose_of_each, kind="stable")
+        return order[~np.isin(order, np.flatnonzero(self.is_leaf))] if self.is_leaf.any() else order
 
 
 @dataclass(frozen=True)
@@ -115,20 +133,32 @@ class Stream:
                 [plan.false_step, sightings, tags.wrongly_surveyed[plan.survey_tag], plan.closures.false]
             )
             false = np.append(false, self._inclinometer.is_false(plan.tilt_pose))
-            found += (seq + np.flatnonzero(false[plan.order])).tolist()
+            if self._world.scenario.has_leaves:
+                false |= self._is_moved_by_a_slip(plan)
+            found += (seq + np.flatnonzero(false := false[plan.order])).tolist()
             seq += len(false)
         return found
+
+    def _is_moved_by_a_slip(self, plan: Plan) -> Bools:
+        is_moved, closures = (
+            np.isin(plan.pose_of_each, plan.poses[plan.false_step & plan.is_leaf]),
+            plan.closures,
+        )
+        first = len(plan.poses) + len(plan.sighting_pose)
+        is_moved[first : (first := first + len(plan.survey_pose))] = False
+        for peer in np.unique(closures.peer).tolist() if self._world.scenario.outliers.slips_per_min else ():
+            poses = closures.peer_pose[at := np.flatnonzero(closures.peer == peer)]
+            is_moved[first + at] |= Stream(self._world, peer)._slips(poses) & self._world.is_leaf(peer, poses)
+        return is_moved
 
     def sightings(self, stretch: int) -> Sighted | None:
         """Those that read the right id."""
         if (window := stretch * WINDOWS_PER_SEEK) >= len(self._bounds) - 1:
             return None
         plan = self._plan(window, WINDOWS_PER_SEEK)
-        places, read = np.argsort(plan.order)[len(plan.poses) :][: len(plan.sighting_pose)], ~plan.misread
-        landmarks = self._world.tags.ids[plan.sighting_tag]
-        return Sighted(
-            len(plan.pose_of_each), places[read], landmarks[read], plan.sighting_pose[read] / self._hz
-        )
+        places = np.argsort(order := plan.order)[np.count_nonzero(~plan.is_leaf) :][: len(plan.sighting_pose)]
+        landmarks, read = self._world.tags.ids[plan.sighting_tag], ~plan.misread
+        return Sighted(len(order), places[read], landmarks[read], plan.sighting_pose[read] / self._hz)
 
     def _seek(self, wanted_seq: int) -> tuple[int, int]:
         """The window that holds a `seq`, and that window's first `seq`."""
@@ -136,7 +166,8 @@ class Stream:
             return 0, 0
         seq = 0
         for window in range(0, len(self._bounds) - 1, WINDOWS_PER_SEEK):
-            poses = np.sort(self._plan(window, WINDOWS_PER_SEEK).pose_of_each)
+            plan = self._plan(window, WINDOWS_PER_SEEK)
+            poses = plan.pose_of_each[plan.order]
             if wanted_seq < seq + len(poses):
                 window = int(np.searchsorted(self._bounds, poses[wanted_seq - seq], side="right")) - 1
                 return window, seq + int(np.searchsorted(poses, self._bounds[window]))
@@ -163,10 +194,9 @@ class Stream:
         seen = (pose >= bounds[0]) & self._happens(world.scenario.rates.sightings, "seen", pose, tag)
         misreads = world.scenario.outliers.misread_tags * (len(world.tags.ids) > 1)
         poses = np.arange(bounds[0], bounds[-1])
-        slips = self._happens(world.scenario.outliers.slips_per_min / 60 / self._hz, "wheel slip", poses)
         return Plan(
             poses=poses,
-            false_step=np.where(poses == 0, world.wrong_prior[self._robot], slips),
+            false_step=np.where(poses == 0, world.wrong_prior[self._robot], self._slips(poses)),
             sighting_pose=pose[seen],
             sighting_tag=tag[seen],
             misread=self._happens(misreads, "misread", pose[seen], tag[seen]),
@@ -174,7 +204,11 @@ class Stream:
             survey_tag=tag[met],
             closures=world.planner.within(self._robot, bounds),
             tilt_pose=self._inclinometer.among(poses),
+            is_leaf=world.is_leaf(self._robot, poses),
         )
+
+    def _slips(self, poses: Ints) -> Bools:
+        return self._happens(self._world.scenario.outliers.slips_per_min / 60 / self._hz, "wheel slip", poses)
 
     def _happens(self, chance: float, purpose: str, pose: Ints, *others: Ints) -> Bools:
         if chance in (0, 1):
@@ -182,18 +216,30 @@ class Stream:
         return self._chance.uniform(purpose, pose, *others) < chance
 
     def _made(self, plan: Plan, first_seq: int) -> list[Measurement]:
-        order, earliest = plan.order, max(0, int(plan.poses[0]) - 1)
+        order, earliest = np.argsort(plan.pose_of_each, kind="stable"), max(0, int(plan.poses[0]) - 1)
         seqs = iter((first_seq + np.argsort(order)).tolist())
         path = self._world.true_poses(self._robot, np.arange(earliest, plan.poses[-1] + 1))
         by_kind = [
             *([self._beginning(path[:1], next(seqs))] if plan.poses[0] == 0 else []),
-            *self._odometry(path, earliest, plan.false_step[plan.poses > 0], seqs),
+            *self._odometry(plan.poses[plan.poses > 0], path[1:], path[:-1], seqs),
             *self._sightings(plan, path[plan.sighting_pose - earliest], seqs),
             *self._surveys(plan, seqs),
             *self._closures(plan.closures, path, earliest, seqs),
             *self._inclinometer.tilts(plan.tilt_pose, path[plan.tilt_pose - earliest], seqs),
         ]
-        return [by_kind[i] for i in order.tolist()]
+        made = [by_kind[i] for i in order.tolist()]
+        if not self._world.scenario.has_leaves:
+            return made
+        folder = Folder(self._robot, lambda step: not plan.is_leaf[step.to - plan.poses[0]], self._step_to)
+        return [replace(m, seq=seq) for seq, m in enumerate(folder.take(made, is_paused=True), first_seq)]
+
+    def _step_to(self, robot: int, pose: int) -> Odometry | None:
+        """If that is a peer's leaf."""
+        world, poses = self._world, np.array([pose])
+        if robot == self._robot or not world.is_leaf(robot, poses)[0]:
+            return None
+        path = world.true_poses(robot, poses)
+        return Stream(world, robot)._odometry(poses, path, path, iter([0]))[0]
 
     def _sigma(self, size: int, lengths: int, metres: float, radians: float) -> list[float]:
         return [metres] * lengths + [radians] * (size - lengths)
@@ -219,16 +265,15 @@ class Stream:
         noisy = self._group.retract(first_pose, self._errors(sigma, "prior", once))
         return PosePrior(seq=seq, t=0.0, pose=0, value=_listed(self._world.placed(noisy))[0], sigma=sigma)
 
-    def _odometry(self, path: Floats, earliest: int, slips: Bools, seqs: Iterator[int]) -> list[Odometry]:
-        group, poses, hz = self._group, earliest + np.arange(1, len(path)), self._hz
+    def _odometry(self, poses: Ints, ends: Floats, stands: Floats, seqs: Iterator[int]) -> list[Odometry]:
+        """`stands` are the poses before, which steps from keyframes don't use."""
+        group, hz, slips = self._group, self._hz, self._slips(poses)
         sigma = self._sigma(group.dof, group.dim, self._noise.odometry_m, self._noise.odometry_rad)
-        starts, stands, rates = poses - 1, path[:-1], self._world.scenario.rates
+        starts, rates = self._world.keyframes(self._robot, poses), self._world.scenario.rates
         if rates.keyframe_m:  # Each step then has the noise of all those from one keyframe to the next.
-            marked_s = self._world.routes.marked_s(self._robot, starts / hz, rates.keyframe_m)
-            starts = np.ceil(marked_s * hz).astype(np.int64).clip(0, starts)
             stands = self._world.true_poses(self._robot, starts)
             sigma = [x * max(rates.keyframe_m / rates.speed_m_s * hz, 1) ** 0.5 for x in sigma]
-        steps, errors = group.between(stands, path[1:]), self._errors(sigma, "odometry", poses)
+        steps, errors = group.between(stands, ends), self._errors(sigma, "odometry", poses)
         steps[:, : group.dim] *= self._scale
         errors[:, -1] += self._bias_rad_s / hz * (poses - starts)
         if slips.any():  # The wheels spin, so the robot seems to go further ahead than it does.

@@ -239,7 +239,7 @@ class FurtherShift:
     def _true_path(self, robot: int, path: dict[int, list[float]]) -> dict[int, list[float]]:
         past = self._past(robot)
         if isinstance(self.today, Shift):  # A snapshot counts its poses from the log's first.
-            poses = np.arange(-past.poses % SNAPSHOT_POSE_STEP, max(path, default=-1) + 1, SNAPSHOT_POSE_STEP)
+            poses = self.today.poses_of(robot)[-past.poses % SNAPSHOT_POSE_STEP :: SNAPSHOT_POSE_STEP]
             path = dict(zip(poses.tolist(), self.today.true_poses(robot, poses).tolist(), strict=True))
         return {pose + self.first_pose(robot): value for pose, value in path.items()}
 

@@ -5,11 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.geometry import GROUPS
+from driftmap.keyframes.folding import Folder
 from driftmap.model.measurements import Odometry
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import with_prior
-from tests.open_bugs import open_bug
 
 
 def with_backward_steps(dim, log, share):
@@ -34,13 +34,12 @@ def test_backward_steps_are_path_like_any_other_and_a_repeat_counts_once(dim, sh
     table.assert_exact()
 
 
-@open_bug(r"\d+ records for 150 poses", "journal/bugs/bug-keyframes-stay-raw.md")
 def test_steps_from_keyframes_leave_few_records():
     def from_keyframe(m):
         keyframe = m.from_ // 5 * 5
         return replace(m, from_=keyframe, value=[m.value[0] + 0.1 * (m.from_ - keyframe), *m.value[1:]])
 
     log = [from_keyframe(m) if isinstance(m, Odometry) else m for m in drive(2, 150, step_m=0.1)]
-    table = Table({0: with_prior(2, log)}).rest()
+    table = Table({0: renumbered(Folder(0).take(with_prior(2, log), is_paused=True))}).rest()
     assert table.findings()[0].worst_m < 0.003
     assert (count := table.total("raw_records")) < 30, f"{count} records for 150 poses"
