@@ -1,12 +1,29 @@
-"""The speed of `--speed max`, from the strain on the fleet's hardest pressed machine."""
+"""The speed of `--speed max`, from the strain on the fleet's machines."""
 
 import math
+import statistics
+from collections.abc import Sequence
+from typing import NamedTuple
 
 BEAT_S = 1.0  # Real seconds between two changes of speed.
 FIRST_SPEED, LEAST_SPEED, MOST_SPEED = 2.0, 0.02, 1000.0
 _SMOOTHING = 0.5
 _LEVEL_GAIN, _TREND_GAIN = 0.08, 0.15
 _LEAST_STRAIN = 0.02
+
+
+class Strain(NamedTuple):
+    """One machine's lag, as a share of two allowances."""
+
+    usual: float = 0.0  # What is wanted of most machines.
+    most: float = 0.0  # What any one may have.
+
+
+def strain_of(machines: Sequence[Strain]) -> float:
+    """Among many machines one is always slow to wake, and its steady lag must not set the pace of the rest."""
+    if not machines:
+        return 0.0
+    return max(statistics.median_high(each.usual for each in machines), *(each.most for each in machines))
 
 
 class Governor:

@@ -19,7 +19,7 @@ import msgspec
 
 from driftmap.fleet.calls import CALL_ERRORS, RELEASE, RELEASE_HEADER
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.governor import BEAT_S, FIRST_SPEED, Governor
+from driftmap.fleet.governor import BEAT_S, FIRST_SPEED, Governor, Strain, strain_of
 from driftmap.fleet.plan import Layout
 from driftmap.fleet.roster import Roster
 from driftmap.model.errors import InputError
@@ -80,7 +80,7 @@ class Standing(msgspec.Struct):
     names_known: int = 0
     clock: Setting = Setting()
     resumes_s: float | None = None  # Where its shift stands until it joins, if it was part of it before.
-    strain: float = 0.0  # Under `--speed max`: see `pacing`.
+    strain: Strain = Strain()  # Under `--speed max`: see `pacing`.
     finish_s: float | None = None  # Where `driftmap finish` has ended the shift.
 
 
@@ -141,7 +141,7 @@ class Seat:
         return agreement
 
     def _agree(self, asked_at: Stage, at_s: float) -> Agreement:
-        lost, present, behind, quiets_s, strain = {}, {}, [], [], 0.0
+        lost, present, behind, quiets_s, strains = {}, {}, [], [], []
         standings = [standing for _, standing in self._heard.values()]
         for index in range(self._machines):
             heard_s, standing = self._heard.get(index) or (self._newcomer_s, None)
@@ -151,7 +151,8 @@ class Seat:
             present[index] = standing.stage if standing else Stage.STARTING
             silent = at_s - heard_s > SILENCE_S + 2 * period_s(self._machines)
             quiets_s.append(None if silent or not standing else standing.quiet_s)
-            strain = strain if silent or not standing else max(strain, standing.strain)
+            if standing and not silent:
+                strains.append(standing.strain)
             if silent or present[index] < asked_at:
                 behind.append(index)
         known_s = [quiet_s for quiet_s in quiets_s if quiet_s is not None]
@@ -170,7 +171,7 @@ class Seat:
             latecomers=[index for index, (_, standing) in self._heard.items() if standing.late],
             clock=self._clock,
             resumes_s=max((each.resumes_s for each in standings if each.resumes_s is not None), default=None),
-            strain=strain,
+            strain=strain_of(strains),
             finish_s=min((each.finish_s for each in standings if each.finish_s is not None), default=None),
         )
 

@@ -15,6 +15,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from driftmap.fleet.auditing.watch import Asker
+from driftmap.fleet.governor import Strain
 from driftmap.fleet.local.feeding import STALL_S
 from driftmap.fleet.local.machine import Machine
 from driftmap.radio.relay import Relay
@@ -23,7 +24,8 @@ from driftmap.robot.front import STEP_GAP_S
 LOOK_S = 0.5
 SMOOTHING = 0.3  # Or the worst of many machines would always be one that has had a bad moment.
 MOST_PULSES = 32  # At one look. A larger crew takes turns.
-MEAN_LAG_S, WORST_LAG_S, RELAY_LAG_S = 0.2, 30.0, 1.0
+MEAN_LAG_S, RELAY_LAG_S = 0.2, 1.0  # On most machines,
+MOST_MEAN_LAG_S, MOST_RELAY_LAG_S, WORST_LAG_S = 1.6, 3.0, 30.0  # and on any.
 CAUGHT_UP_S = 3.0
 GRACE_S, REAL_GRACE_S = 120.0, 30.0
 
@@ -63,8 +65,10 @@ class Gauge:
                 relays_s = self._clock.now_s - asked_s
                 lags_s = [lag_s for robot in solvers if (lag_s := self._lag_s(robot)) is not None] or [0.0]
                 usual_s += SMOOTHING * (typical_s(lags_s) - usual_s)
-                strains = usual_s / MEAN_LAG_S, max(lags_s) / WORST_LAG_S
-                machine.roll.standing.strain = max(*strains, relays_s / RELAY_LAG_S)
+                machine.roll.standing.strain = Strain(
+                    max(usual_s / MEAN_LAG_S, relays_s / RELAY_LAG_S),
+                    max(usual_s / MOST_MEAN_LAG_S, relays_s / MOST_RELAY_LAG_S, max(lags_s) / WORST_LAG_S),
+                )
                 for robot in itertools.islice(turns, min(len(solvers), MOST_PULSES)):
                     if (lag := self._lags.get(robot)) and lag.asked_s is None:
                         lag.asked_s = self._clock.now_s
