@@ -4,6 +4,19 @@ Each file records one design decision: the problem, the options with their numbe
 taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what was seen once, and [`bugs/`](bugs) the story of each bug. Three more were
 [looked at](looked-at.md), and changed nothing.
 
+## Ten to read first
+
+1. [Why textbook belief propagation is only the baseline](textbook-gbp.md)
+2. [Sums by place](sums.md), which keep the map's size apart from the shift's length
+3. [Which path is summed](summed-or-raw.md)
+4. [Custody of a sum](custody.md), and so why nothing counts twice
+5. [Closures](closures.md)
+6. [One cost for rival explanations](one-cost.md) of a false measurement
+7. [Flooding over thin links](exchange-flooding.md)
+8. [Where the time goes](where-the-time-goes.md) in the main job
+9. [What borrowed machines were asked](borrowed-machines.md), with the whole shift
+10. [What no design could lift](limits.md)
+
 ## Sums, pieces and custody
 
 - [Why textbook belief propagation is only the baseline](textbook-gbp.md)
@@ -225,6 +238,10 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A check of the changed verdicts, tests and judges](check-of-changed-verdicts.md)
 - [A check of the tests, judges and promises that changed after e5714dc](check-of-changed-times.md)
 - [A check of the tests, judges and promises that changed after cdca4f3](check-of-the-last-changes.md)
+
+## Releases
+
+- [Every change of each release](releases.md)
 
 ## Designs that have been replaced
 

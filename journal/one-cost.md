@@ -47,7 +47,7 @@ Only a step gives way to such a rival, and only if it loses by more than a tie.
 
 ## The rarer verdicts
 
-[The manual](../docs/promises.md#false-measurements) has the common cases. A *hinge* is a set of shared landmarks that is too small to join two frames.
+[The manual](../docs/false-measurements.md) has the common cases. A *hinge* is a set of shared landmarks that is too small to join two frames.
 
 | case | outcome |
 | --- | --- |

@@ -41,7 +41,19 @@ counts for little. `underfold`, 8 robots for 420 s, seed 5:
 We guessed that a lag of 1 s would be harmless beside a staleness of 11 s. It filled the cores, and added 10 s to the p99. So a fleet at full speed is a little staler than in real time,
 and its hours should be compared with each other. The cores' own speed changed between these runs, so the idle share says more than the speed does.
 
-The smoothing is for many machines, where the worst of 40 noisy readings would always be high. That case has not been run.
+The smoothing is for many machines, where the worst of 40 noisy readings would always be high.
+
+**On many machines that was not enough.** 400 robots ran on borrowed machines of 8 cores, whose hosts took from 0 to 62% of each one's time, in bursts. These are single runs of a few minutes.
+
+| the speed follows | machines | speed | cores busy |
+| --- | --- | --- | --- |
+| the worst machine, at 0.2 s | 50 | 2.5 to 3.8 | about 20% |
+| **the median machine at 0.2 s, and the worst at 1.6 s** | 50 | 5 | about 35%, and 90% with the host's share on the worst five |
+| the same | the 25 whose hosts took least | 6.3 | |
+
+A machine whose host is busy wakes late, so it has a steady lag of some 60 real ms that no slower clock removes. At 0.2 s of the shift, that alone capped the speed at 3.
+We had guessed that more machines would be quicker. But every machine has the same number of robots, so the worst one sets the pace, and the worst of 50 is worse than the worst of 25. Half the cores gave more speed.
+The 1.6 s and the relays' 3 s were first guesses, and were not varied. Dealing robots to machines by their speed was not built.
 
 ## What failed
 

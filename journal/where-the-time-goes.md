@@ -138,6 +138,6 @@ Sending is no wait of a robot's own. The tightest cut was busy for 21.7 s, where
 
 **Why the last were last.** None had a fault. Four of the last five to share everything had been agreeing closures for 9 to 12 s, with peers that were as short of cores as they were. The fifth had been done, and took that back.
 
-**The machine was busy before the stop.** For 13 minutes the fleet was in 2 to 8 radio groups, but for one minute, and took 29 to 41 ms a robot-second. In the last two it became one group, and took 51 and 59. With the harness that is 25 cores, and the guest got only 26 of its 32,
+**The machine was busy before the stop.** For 13 minutes the fleet was in 2 to 8 radio groups, but for minute 8, and took 29 to 41 ms a robot-second. In the last two it took 51 and 59, during a heal on a busy host. With the harness that is 25 cores, and the guest got only 26 of its 32,
 with 300 threads queued for them. So the feed was 13 s behind at the stop, and one engine 18 s. The first 19 s of the settling are that backlog: 30 increments and 20 to 60 records a second for each robot.
-The shifts of two minutes, which settled in 15 to 18 s, had hidden this. What stands in the way is the CPU of a connected fleet in mid-shift, and only then the stop itself.
+The shifts of two minutes, which settled in 15 to 18 s, had hidden this. I first blamed the fleet's being one group, but it was that in minute 8 too, at 37 ms. What stands in the way is the slack of CPU in mid-shift, and only then the stop itself.

@@ -9,7 +9,7 @@ import pytest
 
 from driftmap.fleet import needs
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.governor import Governor
+from driftmap.fleet.governor import Governor, Strain, strain_of
 from driftmap.fleet.local.logbook import Entry, Logbook
 from driftmap.fleet.local.pacing import MEAN_LAG_S, Gauge
 from driftmap.fleet.plan import Layout, Plan
@@ -34,6 +34,14 @@ def test_the_speed_finds_what_the_cores_can_do_and_follows_when_that_changes(cap
             lags_s.append(piled_s + 0.5 * (speed / capacity) ** 6 * draw.uniform(0.5, 1.5))
             speeds.append(speed := governor.next_speed(speed, lags_s[-1] / MEAN_LAG_S))
         assert 0.6 * capacity < sum(speeds[200:]) / 200 < 1.01 * capacity and max(lags_s[200:]) < 15
+
+
+def test_one_machine_that_is_slow_to_wake_holds_the_others_back_only_at_its_own_limit():
+    quick = [Strain(0.5, 0.1)] * 9
+    assert strain_of([*quick, Strain(4.0, 0.5)]) == 0.5
+    assert strain_of([*quick, Strain(16.0, 2.0)]) == 2.0
+    assert strain_of([Strain(4.0, 0.5)]) == strain_of([quick[0], Strain(4.0, 0.5)]) == 4.0
+    assert strain_of([]) == 0.0
 
 
 def test_a_steered_clock_never_goes_back_and_its_three_readings_keep_step(real_s):

@@ -20,7 +20,7 @@ class Strain(NamedTuple):
 
 
 def strain_of(machines: Sequence[Strain]) -> float:
-    """Among many machines one is always slow to wake, and its steady lag must not set the pace of the rest."""
+    """Among many machines one is always slow to wake, and its steady lag must not set the pace."""
     if not machines:
         return 0.0
     return max(statistics.median_high(each.usual for each in machines), *(each.most for each in machines))
