@@ -5,7 +5,6 @@ import pytest
 from driftmap.engines.clustered.identity.marks import Marks
 from driftmap.virtual.aims import used_ids
 from driftmap.virtual.used_ids import trial_of
-from tests.open_bugs import open_bug
 
 
 def test_closures_that_the_first_vehicle_rejected_unnamed_go_to_the_second():
@@ -41,7 +40,6 @@ def test_a_closures_term_follows_the_vehicle_that_answered_it():
 
 
 @pytest.mark.long
-@open_bug("false_settled", "journal/bugs/bug-drag-under-a-lever.md")
 def test_a_slight_drag_under_a_long_lever_leaves_the_poses_at_the_batch():
     violation = trial_of(used_ids(37010), "clustered").run().violation
     assert violation is None, str(violation)

@@ -13,6 +13,7 @@ Each round at rest makes every robot solve again. So a robot also looks now and 
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence, Set
 from math import inf
+from typing import Protocol
 
 import numpy as np
 
@@ -20,12 +21,22 @@ from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.asking import MOST_ROUNDS
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector, cavities
-from driftmap.engines.clustered.closures.ends import Ends, Rows, clusters, matrices_of, numbers_of, turns_of
+from driftmap.engines.clustered.closures.ends import (
+    USUAL_LEVER_M,
+    Ends,
+    Rows,
+    clusters,
+    matrices_of,
+    numbers_of,
+    peer_poses_of,
+    turns_of,
+)
 from driftmap.engines.clustered.closures.forces import forces_on, standing
 from driftmap.engines.clustered.closures.messages import MOST_RESHAPING_M
 from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.contract import Believed
 from driftmap.gaussian import regular
+from driftmap.gaussian.factor import PoseKey
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, UnanswerableError
 
@@ -33,8 +44,16 @@ from driftmap.model.beliefs import MINE_FRAME, UnanswerableError
 _FELT = 5.0
 _LOOSE = 1e3  # A sigma.
 
-# From some landmarks and own poses to the frame that has them all, and their means.
-Locate = Callable[[Sequence[int], Sequence[int]], tuple[str, Floats, Floats]]
+
+class Solve(Protocol):
+    def means(self, landmarks: Sequence[int], poses: Sequence[int]) -> tuple[str, Floats, Floats]:
+        """The frame that has all those landmarks and own poses, and their means."""
+
+    def lever_m(self, poses: Sequence[PoseKey]) -> float:
+        """How far anything moves for each radian by which the pins beside those poses are turned."""
+
+
+Locate = Callable[[], Solve]
 
 
 class Drags:
@@ -123,15 +142,24 @@ class Drags:
         # So only a move of the pins that no closure explains may start the rounds.
         if not rows["vectors"][:, Vector.DRAG].any():
             rows["vectors"][at, Vector.DRAG] = moved(inside)[1][..., 0]
-            if (run.cavities().drifts - before)[bears].max() <= _FELT:
+            if not self._is_felt(rows[bears], (run.cavities().drifts - before)[bears], locate):
                 return False
             rows["vectors"][at, Vector.DRAG] = 0
         # A promoted closure's force is in the pins' moves already.
         rows["vectors"][at, Vector.DRAG] = _drags(rows, pulls, bears, at, np.add(*moved(inside & bears)))
         found = run.cavities()
-        if is_felt := bool((found.drifts - before)[bears].max() > _FELT):
+        if is_felt := self._is_felt(rows[bears], (found.drifts - before)[bears], locate):
             self._ends.store(run, found)
         return is_felt
+
+    def _is_felt(self, rows: Rows, drifts: Floats, locate: Locate) -> bool:
+        """Raw path may hang from either end of a closure, and then a slight turn moves it far."""
+        if not 1 < (most := float(drifts.max())) <= _FELT:
+            return most > _FELT
+        worst = rows[drifts > 1]
+        ends = [(self._robot, pose) for pose in worst["pose"].tolist()]
+        ends += zip(worst["peer"].tolist(), peer_poses_of(worst).tolist(), strict=True)
+        return most * locate().lever_m([end for end in ends if end[1] >= 0]) > _FELT * USUAL_LEVER_M
 
 
 def _misfit(window: Window, rows: Rows) -> float:
@@ -167,7 +195,7 @@ def _moves(free: Window, pins: Ints, locate: Locate) -> Floats | None:
     if len(free.landmarks) < group.dim:
         return None
     try:
-        frame, points, means = locate(free.landmarks.tolist(), pins.tolist())
+        frame, points, means = locate().means(free.landmarks.tolist(), pins.tolist())
     except UnanswerableError:
         return None
     into = group.pose_of(*alignment(points, free.points))

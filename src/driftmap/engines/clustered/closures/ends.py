@@ -28,6 +28,7 @@ NOTE = b"cp"
 _LAST_EDITION = 2**16 // EDITION - 1  # That a row has room for.
 # A cavity is told again when the other end's pose is this far off without it.
 _TOLERANCE_M, _TOLERANCE_RAD = 0.0005, 0.00005
+USUAL_LEVER_M = _TOLERANCE_M / _TOLERANCE_RAD
 
 
 @cache
@@ -78,6 +79,11 @@ def vectors_of(rows: Rows, which: Vector) -> Floats:
 def turns_of(group: Group, rows: Rows) -> Floats:
     """From the tangent of each end's own pose to that of the pose which its closure names."""
     return group.adjoint(group.exp(-vectors_of(rows, Vector.MEASURED)))
+
+
+def peer_poses_of(rows: Rows) -> Ints:
+    """The pose at the other end of each, or −1 if it is unknown."""
+    return np.where(rows["owned"], rows["peer_pose"], ~rows["peer_pose"])
 
 
 def numbers_of(rows: Rows) -> tuple[Floats, Floats]:
@@ -146,7 +152,7 @@ class Run:
         pulls = rows["heard"] & ~rows["idle"] & ~without
         means, roots, moves = cavities.drifts(*numbers_of(rows), pulls, rows["peer"].copy())
         moves = np.abs(moves[..., 0])
-        moves[:, dim:] *= _TOLERANCE_M / _TOLERANCE_RAD
+        moves[:, dim:] *= USUAL_LEVER_M
         return Cavities(means[..., 0], roots, moves.max(axis=1) / _TOLERANCE_M)
 
     def tell(self, places: Ints, found: Cavities) -> None:

@@ -13,6 +13,7 @@ from driftmap.engines.clustered.closures.ends import (
     Rows,
     matrices_of,
     numbers_of,
+    peer_poses_of,
     turns_of,
 )
 from driftmap.engines.clustered.contract import Believed, Springs, Standing
@@ -169,10 +170,8 @@ class EndForces:
 
     def springs(self, first: int, last: int) -> Springs:
         rows = self._ends.around(first, last).rows if first <= last else self._ends.blank(0)
-        is_known = rows["owned"] | (rows["peer_pose"] < 0)
-        rows = rows[standing(self._robot, rows, self._believed)[1] & is_known]
-        peer_poses = np.where(rows["owned"], rows["peer_pose"], ~rows["peer_pose"])
-        return Springs(rows["pose"], rows["peer"], peer_poses, _stiffness_of(self._group, rows))
+        rows = rows[standing(self._robot, rows, self._believed)[1] & (peer_poses_of(rows) >= 0)]
+        return Springs(rows["pose"], rows["peer"], peer_poses_of(rows), _stiffness_of(self._group, rows))
 
     def _between(self, first: int, last: int) -> tuple[Ints, Floats, Floats]:
         pages = self._ends.pages.irange(first // PAGE_POSES, last // PAGE_POSES)
