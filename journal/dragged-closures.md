@@ -67,4 +67,4 @@ Asks and answers still have every pull, so a crowd feels the closures that are b
 A contact can still end in the moment between a closure's records and the restatement that follows them. We did not test that.
 
 **The wider limit was undone** the same day. A schedule showed that the limit of 5 already leaves a pose 10.1 mm off under a lever of 40 m, so 8 would have widened a wrong mean for the sake of speed.
-The limit should be divided by the lever, and a large fleet's second solve be made cheap. Neither is built.
+The limit [now goes by the lever](bugs/bug-drag-under-a-lever.md).
