@@ -78,6 +78,14 @@ class DatedEstimates(Dated, Estimates):
 
 
 @dataclass(frozen=True)
+class Nearby(DatedEstimates):
+    """Landmarks as seen from a pose. The last two fields are as in `Relative`."""
+
+    reckoned_s: float = field(default=0.0, kw_only=True)
+    unsolved_news: bool = field(default=False, kw_only=True)
+
+
+@dataclass(frozen=True)
 class DatedJoint(Dated, Joint):
     """`landmark_means` and `pose_means` in the order asked for, and one `covariance` over all of them."""
 
@@ -93,6 +101,8 @@ class Relative(Dated):
     covariance: Floats
     disputed: bool = False  # Whether either end is a disputed landmark.
     protection_m: float = math.inf  # How far one false prior, survey or doubtful step could move it unseen.
+    reckoned_s: float = 0.0  # Since the pose of the solve on which it rests.
+    unsolved_news: bool = False  # As in `Pose`.
 
 
 @dataclass(frozen=True)
@@ -128,6 +138,10 @@ def _with_arrays(item: msgspec.Struct) -> dict:
 
 def _dated(heading: Heading) -> dict:
     return {name: getattr(heading, name) for name in Heading.__struct_fields__}
+
+
+def _staleness(answer: answers.NearbyJson | answers.RelativeJson) -> dict:
+    return {"reckoned_s": answer.reckoned_s, "unsolved_news": answer.unsolved_news}
 
 
 def _commas(items: Iterable[object]) -> str:
@@ -219,10 +233,10 @@ class RobotClient:
         """The map, every 20th own pose and the evidence, all from one belief."""
         return Snapshot.from_json(self.get("/v1/snapshot"))
 
-    def nearby(self, within_m: float = 50.0, origin: PoseId = "now") -> DatedEstimates:
+    def nearby(self, within_m: float = 50.0, origin: PoseId = "now") -> Nearby:
         """The landmarks around an own pose, each as seen from that pose."""
         answer = self._get(answers.NearbyJson, "/v1/nearby", {"within": within_m, "origin": origin})
-        return DatedEstimates(**vars(nearby_from_json(answer.landmarks)), **_dated(answer))
+        return Nearby(**vars(nearby_from_json(answer.landmarks)), **_dated(answer), **_staleness(answer))
 
     def joint(
         self, landmarks: Iterable[int] = (), poses: Iterable[PoseId] = (), origin: PoseId | None = None
@@ -244,7 +258,7 @@ class RobotClient:
         mean, covariance = np.array(answer.mean), np.array(answer.covariance)
         [level_m] = levels_from_json([answer.protection_m]).tolist()
         fields: dict = _dated(answer) | {"disputed": answer.disputed, "protection_m": level_m}
-        return Relative(frame=answer.frame, mean=mean, covariance=covariance, **fields)
+        return Relative(frame=answer.frame, mean=mean, covariance=covariance, **fields, **_staleness(answer))
 
     def clearance(
         self, route: ArrayLike, walls: "Walls", confidence: float = 0.95, radius_m: float = 0.0

@@ -13,7 +13,7 @@ so the level is the largest that it gives if it is somewhat too small or too lar
 """
 
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -33,6 +33,7 @@ _GROSS_M, _GROSS_RAD = 1e3, 1.0
 _LEAST_REDUNDANCY = 1e-14  # All that is left of 1 − P in double precision.
 _AMPLE_REDUNDANCY = 1e-3  # With more, a gross fault passes only because the claim says next to nothing.
 _UNMOVED_M = 0.1  # By a gross fault. A position that turns with its surroundings moves so far by rounding.
+_UNFELT_M = 1e-7
 
 
 class _Faults(NamedTuple):
@@ -73,32 +74,24 @@ class Protection:
         """For some coordinates, which are `slope` times those slots.
 
         The gaps of `closures` come with their pins' strains, as rows over all the slots.
-        The result takes positions, as (count, dim, coordinates) weights, to their levels in metres.
+        The result takes positions, as (count, dim, coordinates) weights, to their levels in metres. It
+        holds only arrays of its own, so it may outlive the solution, and serve another thread.
         """
         if not len(self._rows):
             return lambda positions: np.zeros(len(positions))
+        rows, (forces, is_unchecked) = csr_array(slope), self._faults
+        rows = csr_array((rows.data, slots[rows.indices], rows.indptr), shape=(len(slope), forces.shape[1]))
+        held = self._held_by(*closures, rows) if closures else None
+        guesses = [rows] if held is None else [rows - share * held for share in _GUESSED]
+        moves = np.vstack([self._sigma.between(forces, guess) for guess in guesses])
+        moves = moves.reshape(-1, is_unchecked.shape[1], len(slope))
+        is_felt = ~(np.abs(moves).max(axis=(1, 2), initial=0.0) < _UNFELT_M)
+        is_unchecked = np.tile(is_unchecked, (len(guesses), 1))
+        return partial(_levels_m, moves[is_felt], is_unchecked[is_felt], MARGIN * noise_scale)
 
-        def levels_m(positions: Floats) -> Floats:
-            rows = csr_array((weights := positions.reshape(-1, len(slope))) @ slope)
-            shape = rows.shape[0], self._jacobian.shape[1]
-            rows = csr_array((rows.data, slots[rows.indices], rows.indptr), shape=shape)
-            if not closures:
-                return levels_of(rows, positions)
-            held = self._held_by(*closures, rows, weights)
-            return np.maximum(*(levels_of(rows - share * held, positions) for share in _GUESSED))
-
-        def levels_of(rows: csr_array, positions: Floats) -> Floats:
-            forces, is_unchecked = self._faults
-            moves = self._sigma.between(forces, rows).reshape(*is_unchecked.shape, *positions.shape[:2])
-            is_free = np.linalg.norm(moves[is_unchecked], axis=2).max(axis=0, initial=0.0) > _UNMOVED_M
-            moves[is_unchecked] = 0.0
-            return np.where(is_free, np.inf, MARGIN * noise_scale * _longest(moves))
-
-        return levels_m
-
-    def _held_by(self, gaps: Gaps, strains: csr_array, rows: csr_array, weights: Floats) -> csr_array:
+    def _held_by(self, gaps: Gaps, strains: csr_array, rows: csr_array) -> csr_array:
         by_pins = np.hstack([*gaps.by_pin.values()])
-        across = self._sigma.between(rows, strains) @ by_pins.T + weights @ gaps.across
+        across = self._sigma.between(rows, strains) @ by_pins.T + gaps.across
         spread = by_pins @ self._sigma.between(strains, strains) @ by_pins.T + gaps.noise
         forces = regular.solve(np.eye(len(spread)) + gaps.stiffness @ spread, gaps.stiffness @ by_pins)
         return csr_array(across @ forces) @ strains
@@ -129,11 +122,18 @@ class Protection:
         return 1 / np.maximum(np.linalg.norm(shares, axis=1), 1e-30)
 
 
+def _levels_m(moves: Floats, is_unchecked: Bools, margin: float, positions: Floats) -> Floats:
+    moves = np.tensordot(moves, positions, axes=(2, 2))
+    is_free = np.linalg.norm(moves[is_unchecked], axis=2).max(axis=0, initial=0.0) > _UNMOVED_M
+    moves[is_unchecked] = 0.0
+    return np.where(is_free, np.inf, margin * _longest(moves))
+
+
 def _longest(moves: Floats) -> Floats:
     """By position: the greatest spectral norm of any claim's (claims, axes, positions, dim) moves."""
     squares = np.einsum("kand,kand->kn", moves, moves)
     # A squared norm is at least that sum's mean over the dimensions, so few claims are in the running.
-    claim, position = np.nonzero(squares * moves.shape[3] > squares.max(axis=0))
+    claim, position = np.nonzero(squares * moves.shape[3] > squares.max(axis=0, initial=0.0))
     some, longest = moves[claim, :, position], np.zeros(moves.shape[2])
     np.maximum.at(longest, position, np.linalg.eigvalsh(some.mT @ some)[:, -1])
     return np.sqrt(longest)

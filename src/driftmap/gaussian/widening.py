@@ -33,11 +33,21 @@ def widened(covariances: Floats, turn_rad2: Floats, noise_scale: float, dim: int
     """Marginals that start with `dim` position coordinates, given the plain heading variance at each."""
     out = covariances * noise_scale**2
     position = out[:, :dim, :dim]
-    across = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position
-    position += BEND * np.minimum(turn_rad2 * noise_scale**2, MOST_TURN_RAD2)[:, None, None] * across
+    turned = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position
+    position += BEND * np.minimum(turn_rad2 * noise_scale**2, MOST_TURN_RAD2)[:, None, None] * turned
     variances = np.einsum("nii->ni", out)  # A view.
     variances[variances > _UNMEASURED] *= MARGIN**2
     return out * MARGIN**2
+
+
+def across(covariance: Floats, starts: Ints, dim: int) -> Floats:
+    """trace(Σ) · I − Σᵀ for each pair of positions: the covariance of their errors turned a quarter turn."""
+    rows = (starts[:, None] + np.arange(dim)).ravel()
+    pairs = covariance[np.ix_(rows, rows)].reshape(len(starts), dim, len(starts), dim)
+    turned = np.einsum("icjc,ab->iajb", pairs, np.eye(dim)) - pairs.transpose(0, 3, 2, 1)
+    out = np.zeros_like(covariance)
+    out[np.ix_(rows, rows)] = turned.reshape(len(rows), len(rows))
+    return out
 
 
 def positive(matrices: Floats) -> Floats:

@@ -76,6 +76,8 @@ class NearbyJson(Heading, kw_only=True):
 
     landmarks: list[NearbyEstimateJson]
     origin: int
+    reckoned_s: float = 0.0  # Since the pose of the solve on which it rests.
+    unsolved_news: bool = False  # As of a pose.
 
 
 class PosesJson(Heading, kw_only=True):
@@ -142,6 +144,8 @@ class RelativeJson(Heading, kw_only=True):
     covariance: list[list[float]]
     disputed: bool = False  # Whether either end is a disputed landmark.
     protection_m: Level | msgspec.UnsetType = msgspec.UNSET
+    reckoned_s: float = 0.0  # Since the pose of the solve on which it rests.
+    unsolved_news: bool = False  # As of a pose.
 
 
 class Acknowledgement(msgspec.Struct):

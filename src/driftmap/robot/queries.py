@@ -1,7 +1,7 @@
 """The questions that a belief answers. Each is a hashable value, so equal ones can share an answer."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, Protocol, Self
 
 import msgspec
@@ -28,7 +28,7 @@ from driftmap.model.beliefs import (
 )
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.encoding import encoded
-from driftmap.robot.fixes import Fix
+from driftmap.robot.fixes import Fix, Wanted
 
 NEWEST = -1  # In place of a pose id.
 
@@ -128,6 +128,8 @@ class PosesQuery:
 class FixQuery:
     """Solves for the newest pose, which comes in the answer's `fix`."""
 
+    wanted: Wanted = field(default_factory=Wanted)
+
     def body(self, engine: Engine, robot: int) -> bytes:
         return b""
 
@@ -155,6 +157,10 @@ class NearbyQuery:
 
     origin: int
     within_m: float
+
+    @property
+    def wanted(self) -> Wanted:
+        return Wanted(self.within_m)
 
     def body(self, engine: Engine, robot: int) -> bytes:
         landmarks = engine.landmarks_from(self.origin, self.within_m)
@@ -201,6 +207,10 @@ class RelativeQuery:
     start: Place
     end: Place
     origin: int | None = None
+
+    @property
+    def wanted(self) -> Wanted:
+        return Wanted(0.0, tuple(place.id for place in (self.start, self.end) if not place.is_pose))
 
     def body(self, engine: Engine, robot: int) -> bytes:
         # The origin is at zero in its own frame, exactly, so it takes no part in the difference.

@@ -20,9 +20,10 @@ from driftmap.model.beliefs import Estimates, Provenance
 from driftmap.model.measurements import Measurement, Odometry, Sighting
 from driftmap.model.messages import Change, Record, SumNews
 from driftmap.robot.admission import Admitted
-from driftmap.robot.fixes import Fix
+from driftmap.robot.fixes import Fix, Wanted
 from driftmap.robot.log import Log
-from driftmap.robot.track import NeedsSolve, Track
+from driftmap.robot.surroundings import NeedsSolve, Surroundings
+from driftmap.robot.track import Track
 from driftmap.robot.unweighed import Unweighed
 
 _RECENT = 256  # Measurements that are kept at hand, which is a few seconds' worth.
@@ -38,6 +39,7 @@ class Reckoned(NamedTuple):
     provenance: Provenance
     reckoned_s: float = 0.0  # For how long, by the measurements' times, it rests on odometry alone.
     unsolved_news: bool = False
+    surroundings: Surroundings | None = None  # As seen from that pose.
 
 
 class Reckoner:
@@ -51,6 +53,8 @@ class Reckoner:
         self._followed = -1  # The last seq that is in the fix or the track.
         self._asked = -1  # The last seq as of which a pose was asked for.
         self._handovers = 0
+        self._wanted = Wanted(), Wanted()  # Before the last fix was asked for, and since.
+        self.last_fix: Fix | None = None  # Whether or not it stands.
         self.unweighed = Unweighed()
 
     def hand_over(self) -> int:
@@ -74,10 +78,19 @@ class Reckoner:
         """Only a fix from a later hand-over will do."""
         self.unweighed.first_informed = self._handovers + 1
 
+    def want(self, more: Wanted) -> None:
+        self._wanted = self._wanted[0], self._wanted[1].joined(more)
+
+    def take_wanted(self) -> Wanted:
+        """For the next fix."""
+        (earlier, since), self._wanted = self._wanted, (self._wanted[1], Wanted())
+        return earlier.joined(since)
+
     def fix(self, fix: Fix) -> Reckoned:
         """Goes on from that fix. Returns its own pose, which is right for whoever had asked before."""
         self._fix, self._track, self._followed = fix, None, fix.seq
-        return Reckoned(fix.estimate, fix.provenance, unsolved_news=self.unweighed.has_any_for(fix))
+        self.last_fix = fix
+        return Reckoned(fix.estimate, fix.provenance, 0.0, self.unweighed.has_any_for(fix), fix.surroundings)
 
     def at(self, seq: int, latest: Provenance) -> Reckoned | None:
         """The newest pose as of that `seq`, which never goes back. None if that takes a new fix.
@@ -98,11 +111,14 @@ class Reckoner:
             if seq > self._followed:
                 self._follow(fix, seq)
             if (track := self._track) and track.pose != fix.estimate.ids[0]:
-                return Reckoned(track.estimate(), fix.provenance, track.reckoned_s, has_news)
+                return Reckoned(
+                    track.estimate(), fix.provenance, track.reckoned_s, has_news, track.surroundings()
+                )
         except (NeedsSolve, np.linalg.LinAlgError):
             self._fix = None
             return None
-        return Reckoned(fix.estimate, fix.provenance, unsolved_news=has_news)
+        surroundings = self._track.surroundings() if self._track else fix.surroundings
+        return Reckoned(fix.estimate, fix.provenance, 0.0, has_news, surroundings)
 
     def _follow(self, fix: Fix, seq: int) -> None:
         if seq > self._followed + _MOST_UNREAD:

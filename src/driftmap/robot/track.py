@@ -5,8 +5,8 @@ measurement is false, and nothing but a step moves the pose.
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import cache
-from typing import NamedTuple
 
 import numpy as np
 
@@ -22,23 +22,14 @@ from driftmap.model.beliefs import MINE_FRAME, Estimates
 from driftmap.model.measurements import Closure, Measurement, Noisy, Odometry, Sighting, Tilt
 from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 from driftmap.robot.fixes import Fix
+from driftmap.robot.surroundings import NeedsSolve, Placed, Seen, Surroundings
 
 # No sighting corrects these steps, so they may have a wheel's and a gyro's usual errors beside their noise.
 WHEEL_SCALE, GYRO_RAD_PER_S = 0.01, np.radians(0.1)
 # The share of sound measurements that wait for a solve. It is far above the share that a solve rejects.
 _FALSE_ALARM = 1e-4
+_MOST_BLIND = 5  # Steps since a sighting. A solve doubts a halt that no tag checks.
 _AXES = "roll", "pitch", "yaw"
-
-
-class NeedsSolve(Exception):
-    """Only a solve can say where the robot is now. The message says why."""
-
-
-class _Placed(NamedTuple):
-    """A pose in the frame of the fix's pose, with the noise of the steps to it in that pose's tangent."""
-
-    mean: Floats
-    spread: Floats
 
 
 @cache
@@ -65,7 +56,9 @@ class Track:
         self._solved_spread = axes.T @ known.covariances[0] @ axes
         self._found = {name: error.covered for name, error in fix.provenance.calibration.items()}
 
-        self._poses = {self.pose: _Placed(group.identity(), np.zeros((group.dof, group.dof)))}
+        # The drifts are by each usual error of the sensors, and last by all those that were found.
+        drifts = np.zeros((group.dof, 2 + group.dof - group.dim))
+        self._poses = {self.pose: Placed(group.identity(), np.zeros((group.dof, group.dof)), drifts)}
         self._oldest = self.pose
         self._step_into = {max(m.from_, m.to): m for m in reversed(earlier) if isinstance(m, Odometry)}
         named = (pose for step in self._step_into.values() for pose in (step.from_, step.to))
@@ -75,9 +68,9 @@ class Track:
         times_s = [step.t for step in self._step_into.values()] or [0.0]
         self._usual_s = float(np.ptp(times_s)) / max(len(times_s) - 1, 1)
         self._last_tilt = next((m for m in reversed(earlier) if isinstance(m, Tilt)), None)
-        # How far the sensors' errors have moved the newest pose: each usual one, and all that were found.
-        self._usual_drifts = np.zeros((group.dof, 1 + group.dof - group.dim))
-        self._found_drift = np.zeros(group.dof)
+        self._surroundings, self._blind = fix.surroundings if fix.is_plain else None, 0
+        # By tag: the pose and the value of its last sighting.
+        self._last = {m.landmark: (m.pose, m.value) for m in earlier if isinstance(m, Sighting)}
         # By tag: running totals of the information matrices of its places, with their vectors beside them.
         self._totals: dict[int, Floats] = {}
 
@@ -90,6 +83,7 @@ class Track:
                     self._drive(m)
                 case Sighting():
                     sightings.append(m)
+                    self._blind = 0
                 case Tilt():
                     self._check_tilt(m)
                 case Closure(trusted=False) if m.peer != self._robot:
@@ -98,6 +92,11 @@ class Track:
                     raise NeedsSolve(f"a {type(m).__name__}")
         if sightings:
             self._check_sightings(sightings)
+
+    def surroundings(self) -> Surroundings | None:
+        """As seen from the newest pose, unless those take a solve."""
+        found = self._surroundings
+        return found.at(self.pose, self._placed) if found and found.pose != self.pose else found
 
     def estimate(self) -> Estimates:
         group, known, newest = self._group, self._fix.estimate, self._poses[self.pose]
@@ -115,11 +114,12 @@ class Track:
         )
 
     def _usual_errors(self) -> Floats:
-        return self._poses[self.pose].spread + self._usual_drifts @ self._usual_drifts.T
+        _, spread, drifts = self._poses[self.pose]
+        return spread + drifts[:, :-1] @ drifts[:, :-1].T
 
     def _solved_and_found(self) -> Floats:
         """The fix covers the same errors up to its own pose, so the two parts add as sigmas do."""
-        solved, drift = self._solved_spread, self._found_drift
+        solved, drift = self._solved_spread, self._poses[self.pose].drifts[:, -1]
         if not (drift.any() and solved.any()):
             return solved + np.outer(drift, drift)
         share = min(float(drift @ regular.solve(solved, drift)), 1.0) ** 0.5
@@ -129,7 +129,7 @@ class Track:
         spreads = regular.inverse(noise_roots(measurements, size)) * self._fix.provenance.noise_scale
         return spreads @ spreads.mT
 
-    def _placed(self, pose: int) -> _Placed:
+    def _placed(self, pose: int) -> Placed:
         """A pose before the fix is reached by going back along the steps, and then along any side branch."""
         while pose < self._oldest and (step := self._step_into.get(self._oldest)):
             self._oldest = min(step.from_, step.to)
@@ -153,7 +153,7 @@ class Track:
         if noise.diagonal().max() >= UNKNOWN_SIGMA**2:
             raise NeedsSolve("a step that leaves an axis unmeasured, and may start a frame")
         carry = group.adjoint(mean if is_forward else other.mean)
-        self._poses[pose] = _Placed(mean, other.spread + carry @ noise @ carry.T)
+        self._poses[pose] = Placed(mean, other.spread + carry @ noise @ carry.T, other.drifts)
         return np.asarray(noise)
 
     def _drive(self, step: Odometry) -> None:
@@ -169,14 +169,20 @@ class Track:
         _require_agreement(gap, 6 * noise, "a step unlike the last")
 
         stretch = self._fix.provenance.tag_sizes.get(self._robot, 1.0) - 1
-        usual = np.zeros(self._usual_drifts.shape)
-        usual[:dim, 0] = np.hypot(WHEEL_SCALE, stretch) * pace[:dim]
-        usual[dim:, 1:] = GYRO_RAD_PER_S * span_s * np.eye(group.dof - dim)
+        before = self._poses[self.pose].drifts
+        errors = np.zeros(before.shape)
+        errors[:dim, 0] = np.hypot(WHEEL_SCALE, stretch) * pace[:dim]
+        errors[dim:, 1:-1] = GYRO_RAD_PER_S * span_s * np.eye(group.dof - dim)
         turns = [self._found.get(f"gyro_{axis}_rad", 0.0) for axis in _AXES[dim - group.dof :]]
-        found = np.append(self._found.get("wheel_scale", 0.0) * pace[:dim], turns)
-        carry = group.adjoint(self._poses[pose].mean)
-        self._usual_drifts += carry @ usual
-        self._found_drift += carry @ found
+        errors[:, -1] = np.append(self._found.get("wheel_scale", 0.0) * pace[:dim], turns)
+        placed = self._poses[pose]
+        self._poses[pose] = placed._replace(drifts=before + group.adjoint(placed.mean) @ errors)
+        self._blind += 1
+        has_halted = (
+            self._blind > _MOST_BLIND and pace[:dim] @ pace[:dim] < gate(dim) * noise[:dim, :dim].trace()
+        )
+        if has_halted or min(step.from_, step.to) != self.pose:
+            self._surroundings = None
         self.reckoned_s += span_s
         self.pose, self._t, self._pace, self._span_s = pose, step.t, pace, span_s
 
@@ -207,9 +213,23 @@ class Track:
         points[is_polar] = group.cartesian(points[is_polar])
         roots[is_polar] = roots[is_polar] @ group.polar(points[is_polar])[1]
         roots = roots @ group.rotation(seen_from).mT / self._fix.provenance.noise_scale
-        places = _with_vectors(roots.mT @ roots, group.from_local(seen_from, points))
+        seen = Seen(
+            np.array([m.pose for m in sightings]), tags, group.from_local(seen_from, points), roots.mT @ roots
+        )
+        places = _with_vectors(seen.informations, seen.places)
         for tag in set(tags.tolist()):
             self._check_tag(tag, places[tags == tag])
+        before, self._surroundings = self._surroundings, None
+        if before:
+            seen = seen.take(np.flatnonzero([*map(self._is_new, sightings)]))
+            with suppress(NeedsSolve, np.linalg.LinAlgError):
+                self._surroundings = before.after(seen, self._placed) if len(seen.tags) else before
+
+    def _is_new(self, m: Sighting) -> bool:
+        """A solve may count a repeated reading only once."""
+        pose, value = self._last.get(m.landmark, (-1, None))
+        self._last[m.landmark] = max(pose, m.pose), m.value
+        return m.pose > pose and m.value != value
 
     def _check_tag(self, tag: int, places: Floats) -> None:
         """However its places are split into earlier and later ones, the two means must agree.
@@ -233,8 +253,8 @@ class Track:
         covariances = regular.inverse(sides[..., :-1])
         means = times(covariances, sides[..., -1])
         slope = self._group.generators(means[0, 0])
-        drift = self._usual_errors() + np.outer(self._found_drift, self._found_drift)
-        both = covariances.sum(axis=0) + slope @ drift @ slope.T
+        _, spread, drifts = self._poses[self.pose]
+        both = covariances.sum(axis=0) + slope @ (spread + drifts @ drifts.T) @ slope.T
         _require_agreement(means[1] - means[0], both, "a tag in two places")
 
 

@@ -15,7 +15,7 @@ from driftmap.robot.queries import NEWEST, JointQuery, MapQuery, NearbyQuery, Pl
 MAX_JOINT_VARIABLES = 200  # The covariance grows with the square.
 MAX_NEARBY_M = 1000.0
 MAX_WAIT_S = 3600.0
-NOW = "now"
+NOW, _NEWEST = "now", "pose:now"
 
 
 class Parameters(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -106,6 +106,10 @@ class NearbyParameters(Parameters):
     origin: Annotated[str, Meta(description="An own pose id, or now for the newest.")] = NOW
     within: Annotated[float, Meta(gt=0, le=MAX_NEARBY_M, description="The radius in metres.")] = 50.0
 
+    @property
+    def is_from_now(self) -> bool:
+        return self.origin == NOW
+
     def query(self, newest: int | None) -> NearbyQuery:
         return NearbyQuery(_pose("origin", self.origin, newest), self.within)
 
@@ -135,6 +139,12 @@ class JointParameters(_SeenFrom, kw_only=True):
 class RelativeParameters(_SeenFrom, kw_only=True):
     from_: Annotated[str, Meta(description="landmark:ID, pose:ID or pose:now.")] = msgspec.field(name="from")
     to: Annotated[str, Meta(description="landmark:ID, pose:ID or pose:now.")]
+
+    @property
+    def is_from_now(self) -> bool:
+        """Whether the newest pose is its origin, and it names no pose by its id."""
+        poses = {end for end in (self.from_, self.to) if end.startswith("pose:")}
+        return poses <= {_NEWEST} and (self.origin == NOW or (not self.origin and self.from_ == _NEWEST))
 
     def query(self, newest: int | None) -> RelativeQuery:
         start, end = _place("from", self.from_, newest), _place("to", self.to, newest)
