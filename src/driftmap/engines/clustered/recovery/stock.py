@@ -112,5 +112,5 @@ def _copied(value: Any) -> Any:
     if isinstance(value, Needs):
         return detached(value)
     if isinstance(value, HeldSum):
-        return value.as_it_is()
+        return value.in_reserve()
     return value.copy() if isinstance(value, set | list | Coverage | Issued) else value
