@@ -1,16 +1,18 @@
 """A peer may hold a piece without the path around it, and then has a barely seen tag somewhere else."""
 
+from itertools import takewhile
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import Subject
+from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
-from driftmap.model.measurements import Sighting
+from driftmap.model.measurements import Odometry, Sighting
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import Judge, Owner, with_prior
-from tests.open_bugs import open_bug
 
 SENSORS = pytest.mark.parametrize(
     ("dim", "model"), [(2, "range_bearing"), (2, "position"), (3, "range_bearing")]
@@ -96,15 +98,35 @@ def test_a_short_raw_piece_is_right_with_the_path_after_it_and_without(every):
     assert Judge([owner]).errors()[1] > 0.99
 
 
-@open_bug(r"assert \(not \[b", "journal/clean-pieces-that-stayed-raw.md")
-def test_nor_do_two_tags_that_leave_together():
-    log = past_a_tag(2, "range_bearing", 700, range(150, 307), range(301, 307), -10.0, sigmas=2.5)
+def two_that_leave_together(poses, sigmas):
+    log = past_a_tag(2, "range_bearing", poses, range(150, 307), range(301, 307), -10.0, sigmas)
     across = [
         replace(m, landmark=901, value=[m.value[0], -m.value[1]])
         for m in log
         if getattr(m, "landmark", 0) == 900
     ]
-    owner = Owner(2, log := renumbered(sorted([*log, *across], key=lambda m: m.t))).feed()
+    return renumbered(sorted([*log, *across], key=lambda m: m.t))
+
+
+def assert_all_summed(log, robot=0):
+    owner = Owner(2, log, robot=robot).feed()
     assert owner.covered() == list(range(len(log))) and not owner.left_out()
     assert not owner.bodies() and len(owner.bodies(Subject.CONDITIONAL)) == 1
     assert Judge([owner]).errors()[0] < 0.001
+
+
+def test_nor_do_two_tags_that_leave_together():
+    assert_all_summed(two_that_leave_together(700, sigmas=2.5))
+
+
+def test_and_a_peer_is_never_too_tight_on_those():
+    """At 2.5 sigmas their looks pass for a move, and the custodian refuses the term."""
+    assert_all_summed(log := two_that_leave_together(480, sigmas=2.0))
+    assert_right_throughout(log)
+
+
+def test_nor_does_a_piece_whose_tree_is_unfaithful_as_a_whole():
+    """Poses 223 to 522 fail `is_faithful`, and each half passes."""
+    source = open_source("underfold", seed=64219, overrides={"duration_s": 305})
+    log = takewhile(lambda m: m.t < 35, source.measurements(46))
+    assert_all_summed(with_prior(2, [m for m in log if isinstance(m, Odometry | Sighting)]), robot=46)
