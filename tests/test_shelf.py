@@ -28,3 +28,16 @@ def test_a_full_disk_never_brings_back_what_was_replaced(must_keep):
     shelf.put(0, b"old")
     shelf.put(0, b"new" * 50)
     assert shelf.get(0) == b"new" * 50 * must_keep
+
+
+@pytest.mark.parametrize("must_keep", [False, True])
+def test_a_cache_stays_within_its_limit_and_never_gives_anothers_bytes(monkeypatch, must_keep):
+    monkeypatch.setattr("driftmap.system.shelf.MOST_CACHED_BYTES", 1000)
+    file, given = BytesIO(), {}
+    shelf = Shelf(lambda: file, must_keep)
+    for turn in range(200):
+        shelf.put(number := turn * 7 % 40, data := bytes([turn]) * (1 + turn % 90))
+        given[number] = data
+        assert shelf.get(number) == data
+        assert all(shelf.get(x) == (given[x] if must_keep or x in shelf else b"") for x in given)
+    assert must_keep or len(file.getvalue()) <= 1000

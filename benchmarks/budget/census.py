@@ -21,6 +21,7 @@ from driftmap.exchange import Archive
 from driftmap.model.messages import Record
 from driftmap.robot.disk import Disk, MemoryDisk
 from driftmap.robot.inline import InlineRobot
+from driftmap.system.shelf import Shelf
 
 _PARTS = re.compile(
     r"driftmap\.(?:engines\.clustered\.(?!wire|chain)(\w+)\.|(exchange|robot)|.*\.(?:engine|mapper)$)"
@@ -84,12 +85,12 @@ def _note_prefixes() -> set[bytes]:
     return {x for name, x in constants if isinstance(x, bytes) and name.endswith(("NOTE", "PREFIX"))}
 
 
-def in_memory(robot: InlineRobot) -> Counter[tuple[str, str]]:
-    """Bytes, by the part of the robot and the attribute through which they are first reached.
+def in_memory(robot: InlineRobot) -> Counter[Count]:
+    """Bytes, by section, the part of the robot and the attribute through which they are first reached.
 
-    The standby comes last, so it has only what nothing else needs.
+    The standby comes last, so it has only what nothing else needs. Shelves' files are the section `scratch`.
     """
-    sizes, seen, standbys = Counter[tuple[str, str]](), {id(robot)}, list[object]()
+    sizes, seen, standbys = Counter[Count](), {id(robot)}, list[object]()
 
     def walk(waiting: deque[tuple[object, str, str]], is_standby: bool) -> None:
         while waiting:
@@ -101,7 +102,9 @@ def in_memory(robot: InlineRobot) -> Counter[tuple[str, str]]:
                 part = "standby" if is_standby else is_part[1] or is_part[2] or "engine"
             elif isinstance(thing, Account) and not is_standby:
                 part = "accounts"
-            sizes[part, holder] += _bytes_of(thing)
+            sizes[Count("memory", part, holder)] += _bytes_of(thing)
+            if isinstance(thing, Shelf):
+                sizes[Count("scratch", part, holder)] += thing._end
             for name, held in _held_by(thing):
                 if id(held) not in seen and not isinstance(held, _NOT_MEMORY):
                     seen.add(id(held))

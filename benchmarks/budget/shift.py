@@ -142,9 +142,9 @@ class LongShift:
         solve = partial(self._calls["solve"].of, fleet.engine(self._chance.choice(WATCHED)).landmarks)
         this.counts[Count("memory", "garbage", "items")] += garbage_of(solve) * weight
         for robot in WATCHED:
-            for (part, holder), size in in_memory(fleet.robot(robot)).items():
-                this.counts[Count("memory", part, "bytes")] += size * weight / len(WATCHED)
-                this.details[Count("memory", part, holder)] += size * weight / len(WATCHED)
+            for count, size in (+in_memory(fleet.robot(robot))).items():
+                this.counts[count._replace(unit="bytes")] += size * weight / len(WATCHED)
+                this.details[count] += size * weight / len(WATCHED)
 
     def _count_traffic(self, this: Round) -> None:
         links, before = self.fleet.links.traffic().values(), self._on_the_air

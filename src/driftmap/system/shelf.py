@@ -12,10 +12,16 @@ from numpy.typing import NDArray
 _Packed = tuple[str, tuple[int, ...], int | None, bytes]  # Type, shape, what was subtracted, and the rest.
 _PLACE = Struct("=qII?")  # Offset, length, room, and whether it has anything.
 _ROW = 16  # Consecutive numbers whose places are one object, which takes a sixth of the memory.
+MOST_CACHED_BYTES = (
+    100_000_000  # The largest cache takes 9 hours to fill in the plane: see journal/old-ground.md.
+)
 
 
 class Shelf:
-    """On a full disk it forgets what it is given or, if it `must_keep` that, holds it in memory."""
+    """A cache, which forgets all when it is full, and what it is given when the disk is.
+
+    If it `must_keep` that, it has no limit, and holds in memory what the disk refuses.
+    """
 
     def __init__(self, open_scratch: Callable[[], BinaryIO], must_keep: bool = False) -> None:
         self._open, self._must_keep = open_scratch, must_keep
@@ -31,10 +37,12 @@ class Shelf:
         """In the place of the last, if it fits. One that has outgrown its place gets twice the room."""
         self._unshelved.pop(number, None)
         (offset, _, room, _), at = self._place(number), number % _ROW * _PLACE.size
-        row = self._places.setdefault(number // _ROW, bytearray(_ROW * _PLACE.size))
-        _PLACE.pack_into(row, at, 0, 0, 0, False)
         if len(data) > room:
             offset, room = self._end, max(len(data), 2 * room)
+        if offset + room > MOST_CACHED_BYTES and not self._must_keep:
+            self._places, self._end, offset, room = {}, 0, 0, len(data)
+        row = self._places.setdefault(number // _ROW, bytearray(_ROW * _PLACE.size))
+        _PLACE.pack_into(row, at, 0, 0, 0, False)
         with suppress(OSError):
             self._file = self._file or self._open()
             self._file.seek(offset)
