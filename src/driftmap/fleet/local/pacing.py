@@ -24,8 +24,9 @@ from driftmap.robot.front import STEP_GAP_S
 LOOK_S = 0.5
 SMOOTHING = 0.3  # Or the worst of many machines would always be one that has had a bad moment.
 MOST_PULSES = 32  # At one look. A larger crew takes turns.
-MEAN_LAG_S, RELAY_LAG_S = 0.2, 1.0  # On most machines,
-MOST_MEAN_LAG_S, MOST_RELAY_LAG_S, WORST_LAG_S = 1.6, 3.0, 30.0  # and on any.
+MEAN_LAG_S, RELAY_LAG_S = 0.2, 1.0  # On a lone machine.
+MEDIAN_LAG_S = 0.4  # The median one of several has cores to spare, and its lag is mostly its steps' own time.
+MOST_MEAN_LAG_S, MOST_RELAY_LAG_S, WORST_LAG_S = 6.0, 4.0, 30.0  # On any machine.
 CAUGHT_UP_S = 3.0
 GRACE_S, REAL_GRACE_S = 120.0, 30.0
 
@@ -58,6 +59,7 @@ class Gauge:
         machine, members = self._machine, self._machine.crew.members
         solvers = [robot for robot, member in members.items() if member.role != "relay"]
         turns, usual_s = itertools.cycle(solvers), 0.0
+        aim_s = MEAN_LAG_S if machine.roll.alone else MEDIAN_LAG_S
         async with asyncio.TaskGroup() as calls:
             while machine.roll.is_steered:
                 asked_s = self._clock.now_s
@@ -66,7 +68,7 @@ class Gauge:
                 lags_s = [lag_s for robot in solvers if (lag_s := self._lag_s(robot)) is not None] or [0.0]
                 usual_s += SMOOTHING * (typical_s(lags_s) - usual_s)
                 machine.roll.standing.strain = Strain(
-                    max(usual_s / MEAN_LAG_S, relays_s / RELAY_LAG_S),
+                    max(usual_s / aim_s, relays_s / RELAY_LAG_S),
                     max(usual_s / MOST_MEAN_LAG_S, relays_s / MOST_RELAY_LAG_S, max(lags_s) / WORST_LAG_S),
                 )
                 for robot in itertools.islice(turns, min(len(solvers), MOST_PULSES)):
