@@ -42,7 +42,9 @@ def _about_step(arguments: tuple[Any, ...], draft: Any) -> dict[str, Any]:
     given = {"letters": outcome.letters, "increments": outcome.increments, "records": outcome.records}
     counts = [{name: len(items) for name, items in side.items() if items} for side in (taken, given)]
     progress = outcome.progress
-    said = {"is_done": progress.is_done, "state": progress.state, "reason": progress.reason or ""}
+    has_work = any(map(progress.counts.get, ("closures_working", "terms_on_their_way")))
+    is_done = progress.is_done and not has_work  # It doesn't take back a word that awaited a peer.
+    said = {"is_done": is_done, "state": progress.state, "reason": progress.reason or ""}
     return {"taken": counts[0], "given": counts[1], **said}
 
 

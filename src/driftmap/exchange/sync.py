@@ -22,21 +22,21 @@ class Sync:
         self._streams, self._ledger, self._within_s = streams, ledger, within_s
         self.holds = False
         self.has_caught_up = False  # With what its neighbours held at some moment, however long ago.
-        self._strangers: list[Peer] = []  # From other groups, whose first offers are still to come.
+        self.strangers: list[Peer] = []  # From other groups, whose first offers are still to come.
         self._cells = np.zeros(0, np.int64)  # What was on offer at `_noted_s`: by stream,
         self._versions: dict[int, int] = {}  # and by sum.
         self._noted_s = self._held_s = -math.inf
 
     def doubt(self, stranger: Peer) -> None:
         """A session has opened with a robot that was out of reach, and may hold anything."""
-        self._strangers.append(stranger)
+        self.strangers.append(stranger)
 
     def review(self, up: Sequence[Peer], now_s: float) -> None:
-        is_unknown = bool(self._strangers) or not any(peer.introduced for peer in up)
-        self._strangers = [peer for peer in self._strangers if peer in up and not peer.introduced]
+        is_unknown = bool(self.strangers) or not any(peer.introduced for peer in up)
+        self.strangers = [peer for peer in self.strangers if peer in up and not peer.introduced]
         if is_unknown:
             self._noted_s = self._held_s = -math.inf
-        if not self._strangers and any(peer.introduced for peer in up):
+        if not self.strangers and any(peer.introduced for peer in up):
             self._catch_up(self._ledger.lacking(), now_s)
         self.holds = now_s <= self._held_s + self._within_s
         self.has_caught_up = self._held_s > -math.inf

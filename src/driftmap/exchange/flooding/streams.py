@@ -57,6 +57,7 @@ class Streams:
         self._own, self.archive, self._lists = own, archive, lists
         self.change = NetChange()
         self.paused = False
+        self.is_only_life = True  # Of its robot, among the sources.
         self.all: list[Stream] = []
         self.have = array("q")  # Every cell below this is held, or is a hole.
         self.asked = array("q")  # Cells from here on have not been asked of anyone. Never below `have`.
@@ -95,6 +96,7 @@ class Streams:
 
     def _add(self, source: Source) -> None:
         self.sources.append(source)
+        self.is_only_life &= source == self._own or source[0] != self._own[0]
         self.names += (name := varints.write(source))
         self.name_ends.append(len(self.names))
         self.numbers_by_name[name] = len(self.sources) - 1

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 from driftmap.engines.clustered.closures.expected import PATIENCE_S
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.path import pins
+from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.topics import subject_of
 from tests.engines.clustered.closures.bench import convoy
 from tests.engines.clustered.fleet.table import Table, demo
@@ -62,3 +63,37 @@ def test_nor_does_it_wait_for_long():
     table.slow_down(1, 60.0)
     table.run_for(PATIENCE_S)
     assert table.status(1).engine["closures_working"] and table.engine(0).progress().is_done
+
+
+def apart_with_a_closure():
+    """They have never met. Robot 1's closure waits for robot 0."""
+    logs = convoy(2, 600, [(1, 310, 0, 301)])
+    table = Table({robot: [replace(m, t=0.0) for m in log] for robot, log in logs.items()})
+    table.isolate(1)
+    return table.rest()
+
+
+def test_a_word_that_awaits_a_robot_is_not_taken_back_when_that_one_returns():
+    table = apart_with_a_closure()
+    before = len(table.records)
+    table.loses = lambda letter: letter.sender == 0
+    table.heal()
+    table.run_for(5.0)
+    assert not any(table.status(robot).settled for robot in table.up)
+    table.loses = lambda letter: False
+    table.rest().assert_exact()
+    assert [subject_of(x.topic) for x in table.records[before:] if x.owner == 1].count(Subject.STATE) == 1
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_stranger_is_answered_during_a_catch_up_unless_the_id_has_had_other_lives(has_restarted):
+    table = apart_with_a_closure()
+    if has_restarted:
+        table.reboot(0)
+        table.rest()
+    table.robot(0).front.exchange.pause_fetching = lambda _: None
+    table.robot(0).front.exchange._streams.paused = True
+    table.heal()
+    table.run_for(10.0)
+    assert not table.robot(0).front.exchange.in_sync
+    assert any(x.sender == 0 and x.channel == letters.CHANNELS[2] for x in table.letters) != has_restarted

@@ -72,6 +72,8 @@ class Stating:
         self, mapper: Sharer | None, done: Done | None, logged: int, hops: Mapping[int, int], now_s: float
     ) -> tuple[Change, list[Letter]]:
         before, is_large = self._state, len(hops) > FEW_ROBOTS
+        if not done and self.done and mapper and mapper.is_paused and hops.keys() & self.done.awaited:
+            return Change([], []), []  # Every holder can see that its word is out of date.
         self.gap_s = min(len(hops) / _STATES_PER_S, _LONGEST_GAP_S) if is_large else 0.0
         is_renewed = bool(mapper and mapper.addressed and self._marks.renew(mapper.addressed[1]))
         is_due = is_renewed and 2 * now_s - self._renewed_s > self._flooded_s + self.gap_s  # By the next.
