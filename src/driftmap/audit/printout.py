@@ -1,6 +1,6 @@
 """A report as a short table of plain text."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from driftmap.audit.figures import Spread
 from driftmap.audit.promises import TITLES
@@ -126,3 +126,12 @@ def _costs(report: Report) -> Iterator[Row]:
 def _spread(spread: Spread, unit: str, scale: float = 1.0) -> str:
     p50, p99, most = (value * scale for value in (spread.p50, spread.p99, spread.most))
     return f"median {p50:,.1f}, p99 {p99:,.1f}, most {most:,.1f} {unit}"
+
+
+def aligned(columns: Sequence[Sequence[str]]) -> str:
+    """The first column is flush left, and the others flush right."""
+    first, *rest = (max(map(len, column)) for column in columns)
+    rows = (
+        "  ".join([row[0].ljust(first), *map(str.rjust, row[1:], rest)]) for row in zip(*columns, strict=True)
+    )
+    return "\n".join(row.rstrip() for row in rows if row.strip())

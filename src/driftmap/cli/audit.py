@@ -16,13 +16,27 @@ def audit(
     every_answer: Annotated[
         bool, typer.Option("--every-answer", help="Solve each distinct evidence, with no time limit.")
     ] = False,
+    answers: Annotated[
+        Path | None,
+        typer.Option(metavar="FOLDER", help="Score another solver's TUM files, one for each robot, instead."),
+    ] = None,
     key_file: options.KeyFile = None,
 ) -> None:
     """Check a finished run's promises again, from what its folder holds.
 
     No robot runs, and report.json and report.html are written anew. For a run on many machines, give this
     command on each of them, for its own folder. The input must still be where the run found it.
+
+    With --answers, it prints the cost and the errors of those paths beside the fleet's and the batch
+    solution's, and saves them in scores.json. `convert --to` gives the other solver its problem.
     """
+    if answers:
+        from driftmap.comparing.scores import score_answers
+
+        with Display() as display:
+            scores = score_answers(folder, answers, display)
+        typer.echo(scores)
+        return
     from driftmap import launch
     from driftmap.audit.auditor import Limits
 

@@ -32,7 +32,7 @@ RECEIPT_BYTES = 20
 RESULTS = (
     *("report.json", "report.html", "map.g2o", "truth.json", "answers", "poses", "samples"),
     *("records.msgpack", "used-seqs.json", "seen-seqs.json", "input", "earlier", "earlier.msgpack"),
-    *("timeline.csv", "logbook.msgpack", "run.json"),
+    *("timeline.csv", "scores.json", "logbook.msgpack", "run.json"),
 )
 # What a run writes, and so all that `--overwrite` deletes.
 ENTRIES = ("fleet.json", "robots", "logs", "receipts", "earlier.partial", "shifts", *RESULTS)
@@ -95,6 +95,7 @@ class RunFolder:
         self.manifest = self.path / "run.json"
         self.fleet = self.path / "fleet.json"
         self.report = self.path / "report.json"
+        self.scores = self.path / "scores.json"
         self.truth = self.path / "truth.json"
         self.input = self.path / "input"
         self.samples = self.path / "samples"

@@ -141,6 +141,16 @@ def results_in(path: Path | str, robot: int | None, fleet_key: str, engine: str 
     return Results(landmarks, trajectories, reader.source, notes + told)
 
 
+def saved_answer(folder: RunFolder, robot: int) -> tuple[Snapshot, Estimates] | None:
+    """With every pose if the run saved them, or else those in the snapshot."""
+    if not folder.answer(robot).exists():
+        return None
+    answer, whole = Snapshot.from_json(folder.answer(robot).read_bytes()), folder.poses(robot)
+    return answer, estimates_from_json(
+        decoded_json(whole, PosesJson).poses
+    ) if whole.exists() else answer.poses
+
+
 def _in_agreement(ranked: list[_Belief], reader: "_Reader", may_overrule: bool) -> list[_Belief]:
     """What the first has learnt since a robot stopped or left may move the map, and so may that one's."""
     best = ranked[0]
@@ -318,12 +328,9 @@ class _FleetReader(_Reader):
         return self._folder.disk(robot)
 
     def _saved(self, robot: int) -> _Belief | None:
-        """Every pose if the run saved them, or else those in the snapshot."""
-        folder = self._folder
-        if not folder.answer(robot).exists():
+        if not (saved := saved_answer(folder := self._folder, robot)):
             return None
-        answer, whole = Snapshot.from_json(folder.answer(robot).read_bytes()), folder.poses(robot)
-        poses = estimates_from_json(decoded_json(whole, PosesJson).poses) if whole.exists() else answer.poses
+        answer, poses = saved
         if (folder.disk(robot) / LOG_FILE).exists() or self.source is None:
             with copy_of(folder.disk(robot), [LOG_FILE]) as disk:
                 trajectory = self._timed(robot, poses, read_log(disk))

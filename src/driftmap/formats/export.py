@@ -218,17 +218,23 @@ class _Export:
         for robot, (times_s, poses, starts) in sorted(self._trajectories.items()):
             driven = ~np.isin(poses.ids, self._renaming.tag_poses.get(robot, []))
             times_s, poses = times_s[driven], poses.where(driven)
-            stated_us = np.rint((self._about.start_s + self._about.leads_s.get(robot, 0.0) + times_s) * 1e6)
-            least_us = max(2 * np.spacing(np.abs(stated_us).max(initial=0.0)), 1.0)  # That a double can show.
-            ticks = least_us * np.arange(len(times_s))
-            stamps_us = np.maximum.accumulate(stated_us - ticks) + ticks
-            if len(back := np.flatnonzero(np.diff(stated_us) < 0)):
+            times_s = self._about.start_s + self._about.leads_s.get(robot, 0.0) + times_s
+            stated_s, stamps_s = np.rint(times_s * 1e6) / 1e6, stamps_of(times_s)
+            if len(back := np.flatnonzero(np.diff(stated_s) < 0)):
                 self.notes.append(
                     f"robot {robot}'s clock steps back at pose {poses.ids[back[0] + 1]}, so the stamps of "
-                    f"{np.count_nonzero(stamps_us != stated_us):,} poses are raised to keep them in order"
+                    f"{np.count_nonzero(stamps_s != stated_s):,} poses are raised to keep them in order"
                 )
             if len(times_s):
-                yield robot, Trajectory(stamps_us / 1e6, poses, starts)
+                yield robot, Trajectory(stamps_s, poses, starts)
+
+
+def stamps_of(times_s: Floats) -> Floats:
+    """To the microsecond, and raised where they would not rise."""
+    stated_us = np.rint(times_s * 1e6)
+    least_us = max(2 * np.spacing(np.abs(stated_us).max(initial=0.0)), 1.0)  # That a double can show.
+    ticks = least_us * np.arange(len(times_s))
+    return (np.maximum.accumulate(stated_us - ticks) + ticks) / 1e6
 
 
 def _lines_of(robot: int, stamps_s: Floats, poses: Floats, ids: Ints, starts: Sequence[int]) -> list[Feature]:

@@ -161,15 +161,20 @@ def _numbers(value: _Value, value_type: str, where: str) -> list[float]:
     return unit_pose([number for number in by_type[value_type] if number is not None], where)
 
 
+def axes_of(directions: Floats) -> Floats:
+    """As columns: each unit direction, and the two axes across it on which GTSAM states its noise."""
+    first = np.cross(directions, np.eye(3)[np.abs(directions).argmin(axis=-1)])
+    first /= np.linalg.norm(first, axis=-1, keepdims=True)
+    return np.stack([directions, first, np.cross(directions, first)], axis=-1)
+
+
 def _as_angles(
     range_m: float, direction: Floats, covariance: Floats, where: str
 ) -> tuple[list[float], Floats]:
-    """Range, bearing and elevation, from a direction whose noise is along the axes that GTSAM gives it."""
+    """Range, bearing and elevation, from a direction whose noise is along its `axes_of`."""
     if not direction[:2].any():
         raise InputError(f"{where}: the direction is vertical or zero, so it has no bearing")
     direction = direction / np.linalg.norm(direction)
-    first_axis = np.cross(direction, np.eye(3)[np.abs(direction).argmin()])
-    first_axis /= np.linalg.norm(first_axis)
     (_, *angles), jacobian = GROUPS[3].polar(direction)
-    turn = jacobian @ np.column_stack([direction, first_axis, np.cross(direction, first_axis)])
+    turn = jacobian @ axes_of(direction)
     return [range_m, *map(float, angles)], turn @ covariance @ turn.T

@@ -182,7 +182,7 @@ def _lay(
         anchors = np.bincount(holders[waiting & known], minlength=1)
         if anchors.max() >= fewest:
             own = holders == (body := anchors.argmax())
-            moves[body] = _alignment(group, local[own & known], placed[points[own & known]], body in upright)
+            moves[body] = alignment(group, local[own & known], placed[points[own & known]], body in upright)
             new, lies_with[body] = own & ~known, first
         else:
             new = own = holders == (body := holders[waiting][0])
@@ -194,7 +194,7 @@ def _lay(
     return lies_with[bodies]
 
 
-def _alignment(group: Group, points: Floats, targets: Floats, is_upright: bool) -> Floats:
+def alignment(group: Group, points: Floats, targets: Floats, is_upright: bool) -> Floats:
     """The rigid motion that takes the points nearest to the targets."""
     middle, target = points.mean(axis=0), targets.mean(axis=0)
     moments = (targets - target).T @ (points - middle)

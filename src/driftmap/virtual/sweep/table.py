@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from driftmap.audit.printout import aligned
 from driftmap.virtual.sweep.runs import MOMENTS, Sweep
 from driftmap.virtual.sweep.summary import Summary
 
@@ -67,7 +68,7 @@ def table(summaries: Sequence[Summary]) -> str:
         cells = [[*head.split("\n"), *map(cell, summaries)] for head, cell in columns]
         if filled := [column for column in cells if set(column[2:]) - {"-"}]:
             labels = ["", "", *(summary.case.label for summary in summaries)]
-            parts.append(f"{title}\n{_aligned([labels, *filled])}")
+            parts.append(f"{title}\n{aligned([labels, *filled])}")
     return "\n\n".join(parts)
 
 
@@ -85,11 +86,3 @@ def failures(sweep: Sweep, summaries: Sequence[Summary]) -> str:
                 f"  repeat with: {sweep.command(summary.case, first.seed)}",
             ]
     return "\n".join(lines)
-
-
-def _aligned(columns: Sequence[Sequence[str]]) -> str:
-    first, *rest = (max(map(len, column)) for column in columns)
-    rows = (
-        "  ".join([row[0].ljust(first), *map(str.rjust, row[1:], rest)]) for row in zip(*columns, strict=True)
-    )
-    return "\n".join(row.rstrip() for row in rows if row.strip())
