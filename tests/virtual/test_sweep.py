@@ -192,3 +192,22 @@ def test_radio_figures_are_of_the_whole_shift_and_not_of_its_last_moment():
     )
     source.links = lambda: None
     assert of_radio(source) == {"connected_share": 1, "groups": 1, "largest_group_share": 1}
+
+
+def test_a_partition_shows_in_the_age_of_news_and_cpu_is_counted():
+    cut = {"duration_s": 60, "partitions": "[{from_s=2, until_s=58, robots=[1]}]"}
+    (summary,) = summarise(Sweep("demo", TINY | cut, 1, cut_off=False).samples([Case("loopy")], [0], 1))
+    assert 46 <= summary.figures["longest_news_age_s"] <= 48.1 and summary.figures["cpu_s"] > 0
+
+
+def test_the_timeline_of_a_set_with_no_truth_has_the_fleets_cost_and_its_distance_from_the_batch(tmp_path):
+    step = "EDGE_SE2 {} {} {} 0 0.157 100 0 0 100 0 1000\n"
+    ring = "".join(step.format(i, (i + 1) % 40, 1 + i % 7 / 50) for i in range(40))
+    (tmp_path / "ring.g2o").write_text(ring)
+    sweep = Sweep(str(tmp_path / "ring.g2o"), {"robots": 2, "duration_s": 10}, 10)
+    first, *between, last = sweep.run(Case("clustered"), 0)[1].timeline.values()
+    assert first["fleet_cost"] > 1.01 * first["batch_cost"] and "fleet_truth_rms_m" not in first
+    assert (
+        last["fleet_cost"] == pytest.approx(last["batch_cost"], rel=1e-3) and last["bytes"] > first["bytes"]
+    )
+    assert last["fleet_batch_rms_m"] < 1e-3 < max(look["fleet_batch_rms_m"] for look in between)

@@ -11,7 +11,7 @@ from scipy.special import chdtr
 from driftmap.audit.checks.compare import Finding
 from driftmap.audit.checks.rejections import RejectedSurvey
 from driftmap.audit.checks.review import Review
-from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch
+from driftmap.audit.checks.timing import NewsWatch, SettlingWatch, StalenessWatch
 from driftmap.audit.evidence import included_of
 from driftmap.audit.network import Network
 from driftmap.audit.observed import Observations, Traffic
@@ -256,10 +256,14 @@ class Staleness(msgspec.Struct):
 
     answers: int
     seconds: Spread | None
+    news_age_s: Spread | None = None  # See `NewsWatch`.
+    news_age_by_vehicle_s: dict[int, Spread | None] = {}
 
     @classmethod
-    def of(cls, watch: StalenessWatch) -> "Staleness":
-        return cls(watch.answers, Spread.of(watch.draws_s()))
+    def of(cls, watch: StalenessWatch, news: NewsWatch) -> "Staleness":
+        by_vehicle = {vehicle: Spread.of(ages_s) for vehicle, ages_s in sorted(news.ages_s.items())}
+        pooled = Spread.of([age_s for ages_s in news.ages_s.values() for age_s in ages_s])
+        return cls(watch.answers, Spread.of(watch.draws_s()), pooled, by_vehicle)
 
 
 class Radio(msgspec.Struct):

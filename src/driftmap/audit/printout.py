@@ -65,6 +65,10 @@ def _settling(report: Report) -> Iterator[Row]:
         )
     if report.staleness.seconds:
         yield "Staleness in mid-shift", _spread(report.staleness.seconds, "s")
+    if ages_s := report.staleness.news_age_s:
+        most_s = {r: each.most for r, each in report.staleness.news_age_by_vehicle_s.items() if each}
+        oldest = f"{_spread(ages_s, 's')} (of robot {max(most_s, key=most_s.__getitem__)})"
+        yield "Age of news", f"{oldest}, {'in the control room' if report.stations else 'among vehicles'}"
 
 
 def _quality(report: Report) -> Iterator[Row]:

@@ -13,7 +13,7 @@ from driftmap.audit.checks.clearance import examine_clearances
 from driftmap.audit.checks.compare import Finding
 from driftmap.audit.checks.queries import announce, examine_queries
 from driftmap.audit.checks.review import Batch, Review, reviewing
-from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch, false_claim
+from driftmap.audit.checks.timing import NewsWatch, SettlingWatch, StalenessWatch, false_claim
 from driftmap.audit.evidence import digest_of, remembering
 from driftmap.audit.floor import state_floor_s
 from driftmap.audit.network import History
@@ -114,6 +114,7 @@ class _Findings:
         self._cut_off = CutOffJudge(auditor, run.acknowledgements, run.inherited)
         self._settling = SettlingWatch(run, result, self._logs)
         self._staleness = StalenessWatch(run, self._cut_off.intakes, self._logs)
+        self._news = NewsWatch(run, self._cut_off.intakes)
         self._repeatable = Verdict(2, None, "the answers have yet to be compared")
         self._earlier: list[Finding] = []
         self._false_claims: list[str] = []
@@ -148,6 +149,7 @@ class _Findings:
             self._cut_off.add(answer, snapshot)
             self._settling.add(answer, snapshot)
             self._staleness.add(answer, snapshot, history)
+            self._news.add(answer, snapshot)
         for answer in promises.with_acknowledged(run.answers, run.acknowledged):
             if (final := result.snapshots.get(answer.robot)) is not None:
                 self._cut_off.add(answer, final)
@@ -185,7 +187,7 @@ class _Findings:
             rejections=figures.Rejections.of(result),
             has_truth=run.truth is not None,
             batches=list(result.batches),
-            staleness=figures.Staleness.of(self._staleness),
+            staleness=figures.Staleness.of(self._staleness, self._news),
             radio=figures.Radio.of(run),
             resources=figures.Resources.of(run),
             latencies_s={call: figures.Spread.of(seconds) for call, seconds in run.latencies_s.items()},

@@ -32,6 +32,7 @@ COMMANDS = (
     "rename",
     "scenarios",
     "convert",
+    "plan",
     "check",
     "search",
     "sweep",

@@ -66,7 +66,7 @@ def sweep(
     if out and not overwrite and saved_in(out):
         raise InputError(f"{out} holds an earlier sweep: choose another folder, or give --overwrite")
     fixed = options.overrides_from(settings) | ({} if robots is None else {"robots": str(robots)})
-    axes = _axes_from("--grid", grid or []), _axes_from("--vary", vary or [])
+    axes = axes_from("--grid", grid or []), axes_from("--vary", vary or [])
     if "seed" in fixed.keys() | axes[0].keys() | axes[1].keys():
         raise InputError("seed is no setting here: choose seeds with --seeds and --first, or with --seed")
     plan, cases = (
@@ -101,7 +101,7 @@ def sweep(
         raise typer.Exit(1)
 
 
-def _axes_from(option: str, words: list[str]) -> dict[str, list[str]]:
+def axes_from(option: str, words: list[str]) -> dict[str, list[str]]:
     from driftmap.engines.registry import comma_separated
 
     axes: dict[str, list[str]] = {}

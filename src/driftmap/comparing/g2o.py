@@ -86,7 +86,7 @@ def _write_flat_sightings(file: TextIO, problem: Problem, factors: Factors) -> l
     are_plain = np.abs(covariances[:, 0, 1]) <= _SLIGHT * sigmas.prod(axis=1)
     if are_plain.all() and (factors.model is Model.POLAR or (values[:, 0] > sigmas[:, 0]).all()):
         _write(file, "BR", [factors.a, factors.b], np.column_stack([values[:, ::-1], sigmas[:, ::-1]]))
-        is_rough = factors.model is Model.POSITION and sigmas[:, 1].max() > _SLIGHT
+        is_rough = factors.model is Model.POSITION and float(sigmas[:, 1].max()) > _SLIGHT
         return [f"{noun}s are restated as range and bearing, which changes their cost a little"] * is_rough
     [positions] = relaxed(replace(problem, factors=[factors])).factors
     _write(file, "EDGE_SE2_XY", [factors.a, factors.b], _with_information(positions))

@@ -97,10 +97,13 @@ class Judge:
         seen = group.between(self._batch[nearest], self._batch)
         start, others = group.compose(state[nearest], seen), np.flatnonzero(~given[:first])
         start[first:, group.dim :] = group.identity()[group.dim :]
-        holds = sure_factors(group, Model.RELATIVE, nearest[others], others, seen[others])
-        held = replace(problem, factors=[*problem.factors, replace(holds, root=_LOOSE * holds.root)])
         free = problem.unknowns() & ~given[:, None]
         free[MINE] = True
+        if len(problem.plumbs().poses):  # Tilts say which way is up in any frame.
+            start[MINE, 3:5], free[MINE, 3:5] = 0.0, False
+            start[MINE] = group.normalised(start[MINE])
+        holds = sure_factors(group, Model.RELATIVE, nearest[others], others, seen[others])
+        held = replace(problem, factors=[*problem.factors, replace(holds, root=_LOOSE * holds.root)])
         return max(Descent(held, free).run(held, start, SOLVED_M, _STEPS).cost, 0.0)
 
 

@@ -98,6 +98,9 @@ class DataSet:
         self._truth = self._truth_in(graph)
         self._streams: dict[int, list[Measurement]] = {robot: [] for robot in self.robots}
         self._fill_streams(graph.edges, paths, steps)
+        stretch = self._radio.stretch(max(stream[-1].t for stream in self._streams.values()))
+        for item in chain(*self._streams.values()) if stretch != 1 else ():
+            item.t = round(item.t * stretch, 6)
         self.duration_s = max(stream[-1].t for stream in self._streams.values())
         note_loose_ends(graph, name)
         self.notes = graph.notes.lines()

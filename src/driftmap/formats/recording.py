@@ -142,15 +142,18 @@ class Recording:
         self._about = (
             decoded_json(self._files["about.json"], About) if "about.json" in self._files else About()
         )
-        self._delay_s, self.has_keyframes = 0.0, False
+        self._delay_s, self._stretch, self.has_keyframes = 0.0, 1.0, False
         self._skipped_s, self._last_measurement_s = self._check_streams()
         self.start_s, self.grid = self._about.start_s + self._skipped_s, self._about.grid
         self.drawing_origin, self.leads_s = self._about.drawing_origin, self._about.leads_s
         self.origin_robot, self.landmark_keys = self._about.origin_robot, self._about.landmark_keys
-        self._faults = list(map(self._in_shift_time, sorted(self._read_faults(), key=lambda event: event.t)))
+        faults = sorted(self._read_faults(), key=lambda event: event.t)
         last_link_s, self._links_in_order = self._check_links()
         last_measurement_s = self._last_measurement_s - self._skipped_s
-        self.duration_s = max(0.0, last_link_s, last_measurement_s, *(event.t for event in self._faults))
+        own_s = max(0.0, last_link_s, last_measurement_s, *(self._in_shift_time(x).t for x in faults))
+        self._stretch = self._radio.stretch(own_s)
+        self._faults = list(map(self._in_shift_time, faults))
+        self.duration_s = own_s if self._stretch == 1 else round(own_s * self._stretch, 6)
         self._check_truth()
         self.notes = self._notes.lines()
 
@@ -164,7 +167,7 @@ class Recording:
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         items = (item for _, item in _decoded(self._streams[robot], _MEASUREMENTS, skip=first_seq))
-        return map(self._in_shift_time, items) if self._skipped_s or self._delay_s else items
+        return map(self._in_shift_time, items)
 
     def as_written(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         lines = _lines_as(self._streams[robot], decode_as_written, first_seq)
@@ -208,9 +211,10 @@ class Recording:
             yield number, event
 
     def _in_shift_time(self, item: Timed) -> Timed:
-        if not (self._skipped_s or self._delay_s):
+        if not (self._skipped_s or self._delay_s) and self._stretch == 1:
             return item
-        return msgspec.structs.replace(item, t=round(max(item.t - self._skipped_s, 0.0) + self._delay_s, 6))
+        t = max(item.t - self._skipped_s, 0.0) * self._stretch + self._delay_s
+        return msgspec.structs.replace(item, t=round(t, 6))
 
     def _check_streams(self) -> tuple[float, float]:
         """How much time before the first measurement is skipped, and the time of the last one."""

@@ -31,7 +31,7 @@ def open_source(
 ) -> Source:
     """Opens a built-in scenario, a scenario file, a recording, a data set or bags. Raises `InputError`.
 
-    `overrides` holds a scenario's dotted keys, or a data set's `Options`. Any input takes `radio.*`.
+    `overrides` holds a scenario's dotted keys, or a data set's `Options`. Any input takes a `Radio`'s.
     `keyframes` is what becomes of a recording's, unless `overrides` has that key.
     """
     path, overrides = Path(name_or_path), overrides or {}
@@ -57,11 +57,14 @@ def open_source(
         if is_bag(path):
             if robots not in (None, len(paths)):
                 raise InputError("a bag is one robot's, so leave out --robots; `convert` takes several bags")
-            return Bags(paths, overrides, radio)
-        if (path / "robots").is_dir():
-            return _recording(path, radio, robots, {"keyframes": keyframes, **overrides})
-        read = partial(_graph_in, path, Options.of(overrides))
-        return DataSet(path.resolve().name, read(), robots, radio, read)
+            source: Source = Bags(paths, overrides, radio)
+        elif (path / "robots").is_dir():
+            source = _recording(path, radio, robots, {"keyframes": keyframes, **overrides})
+        else:
+            read = partial(_graph_in, path, Options.of(overrides))
+            source = DataSet(path.resolve().name, read(), robots, radio, read)
+        radio.cuts(source.robots, source.duration_s)  # A mistake in them is refused now.
+        return source
     except OSError as error:
         raise InputError(f"{error.filename or path}: {error.strerror}") from None
 
@@ -70,7 +73,8 @@ def _recording(path: Path, radio: Radio, robots: int | None, settings: dict[str,
     if (keyframes := settings.pop("keyframes")) not in ("steps", "kept"):
         raise InputError(f"keyframes is {keyframes!r}, and must be steps or kept")
     if settings:
-        raise InputError(f"{path} is a recording, which takes radio.* but no setting {next(iter(settings))}")
+        taken = "radio.*, partitions, duration_s and keyframes"
+        raise InputError(f"{path} is a recording, which takes {taken}, but no setting {next(iter(settings))}")
     recording = Recording(path, radio, robots)
     if recording.has_keyframes and keyframes == "kept":
         recording.notes.append(

@@ -23,6 +23,7 @@ from driftmap.virtual.questions import ask, ask_all, read_back_of
 
 SAMPLE_S = 1.0
 MID_SHIFT_SAMPLES = 4
+ROOM_PACE = 3  # A control room is asked so many times as often.
 ISOLATION_S = 8.0
 
 
@@ -48,10 +49,15 @@ def simulate(
 def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
     """Runs the rest of the shift and the settling, asking robots as a client would, and then probes them."""
     source, timed = fleet.source, []
-    for turn, when_s in enumerate(np.linspace(fleet.now_s, source.duration_s, MID_SHIFT_SAMPLES + 2)[1:-1]):
-        fleet.run_until(float(when_s))
-        if up := [robot for robot in fleet.up if robot not in relays_of(source)]:
-            answer = _ask(fleet, up[turn % len(up)])
+    room = set(stations_of(source)[:1])
+    pace = ROOM_PACE if room else 1
+    times_s = np.linspace(fleet.now_s, source.duration_s, pace * (MID_SHIFT_SAMPLES + 1) + 1)[1:-1]
+    for count, when_s in enumerate(times_s.tolist(), 1):
+        fleet.run_until(when_s)
+        up = [robot for robot in fleet.up if robot not in relays_of(source)]
+        in_turn = {up[(count // pace - 1) % len(up)]} if up and not count % pace else set()
+        for robot in sorted(in_turn | room.intersection(up)):
+            answer = _ask(fleet, robot)
             # The links' history doesn't show who was out of reach for being dead.
             since_s = max(host.running_since_s if host.running else math.inf for host in fleet.hosts.values())
             is_whole = not since_s or since_s < fleet.now_s - FEW_S - FLAP_S

@@ -19,13 +19,15 @@ from driftmap.world.stations import ROUNDING_M, Stations
 RANGE_CHECK_S = 2.0
 TICKS_PER_FLAP = 8  # Links flap out of step with each other, to this resolution.
 
+Cut = tuple[float, float, Ints]  # A partition's start and end, and each robot's side.
+
 
 class Links:
     """The vehicles and then the stations are counted from 0. A pair `a < b` is the number `a · count + b`."""
 
     def __init__(self, scenario: Scenario, routes: Routes, stations: Stations, chance: Chance) -> None:
         self._stations, self._ids = stations, [*range(scenario.robots), *stations.ids]
-        self._wires = (scenario.robots + stations.wires) @ [len(self._ids), 1]
+        self.wires = (scenario.robots + stations.wires) @ [len(self._ids), 1]
         self._scenario, self._radio, self._routes, self._chance = scenario, scenario.radio, routes, chance
         self._cuts = [
             (scenario.time_of(cut.from_s), scenario.time_of(cut.until_s), self._sides(cut))
@@ -33,14 +35,14 @@ class Links:
         ]
 
     def events(self, from_s: float) -> Iterator[LinkEvent]:
-        radio, wires = self._radio, set(self._wires.tolist())
+        radio, wires = self._radio, set(self.wires.tolist())
         quality = (radio.loss, radio.duplicate, radio.reorder, radio.delay_s, radio.kbps)
         were_up = np.empty(0, dtype=np.int64)
         skipped_s = min(from_s, self._scenario.duration_s) - 2 * RANGE_CHECK_S
-        for times in itertools.dropwhile(lambda times: times[0] < skipped_s, self._moments()):
-            near = np.union1d(self._in_range(times[0]), self._wires)
+        for times in itertools.dropwhile(lambda times: times[0] < skipped_s, self.moments()):
+            near = np.union1d(self._in_range(times[0]), self.wires)
             pairs = np.union1d(near, were_up)
-            up = self._working(pairs, times[:, None]) & np.isin(pairs, near, assume_unique=True)
+            up = self.working(pairs, times[:, None]) & np.isin(pairs, near, assume_unique=True)
             before = np.isin(pairs, were_up, assume_unique=True)
             when, which = np.nonzero(np.diff(up, axis=0, prepend=before[None]))
             for t, pair, is_up in zip(
@@ -53,7 +55,7 @@ class Links:
                     yield LinkEvent(t, a, b, True, *quality) if is_up else LinkEvent(t, a, b, False)
             were_up = pairs[up[-1]]
 
-    def _moments(self) -> Iterator[Floats]:
+    def moments(self) -> Iterator[Floats]:
         """The times at which a link may change, in batches that share one check of the range."""
         end_s = self._scenario.duration_s
         edges = sorted(t for from_s, until_s, _ in self._cuts for t in (from_s, until_s) if t < end_s)
@@ -63,27 +65,24 @@ class Links:
             yield np.unique(list(batch))
         yield np.array([end_s])
 
-    def _places(self, t: float) -> tuple[Ints, Floats]:
+    def places(self, t: float) -> tuple[Ints, Floats]:
         vehicles = self._scenario.robots
         tunnel, along_m = self._routes.places(np.arange(vehicles), np.full(vehicles, t))
         return np.r_[tunnel, self._stations.tunnel], np.r_[along_m, self._stations.along_m]
 
     def _in_range(self, t: float) -> Ints:
         """No way through the tunnels is shorter than a straight line, so only those pairs are measured."""
-        mine, (tunnel, along_m) = self._routes.mine, self._places(t)
+        mine, (tunnel, along_m) = self._routes.mine, self.places(t)
         positions = mine.pose_at(tunnel, along_m)[:, : mine.group.dim]
         a, b = KDTree(positions).query_pairs(self._radio.range_m + 1, output_type="ndarray").T
         near = mine.distances_m(tunnel, along_m, a, b) <= self._radio.range_m + 2 * ROUNDING_M
         return a[near] * len(self._ids) + b[near]
 
-    def _working(self, pairs: Ints, t: Floats) -> Bools:
+    def working(self, pairs: Ints, t: Floats) -> Bools:
         """(times, pairs): whether the link is neither flapping down, out nor cut. A wire can only be cut."""
         down = interrupted(self._radio, self._chance, pairs, t, self._scenario.duration_s)
-        down &= ~np.isin(pairs, self._wires)
-        a, b = np.divmod(pairs, len(self._ids))
-        for from_s, until_s, side in self._cuts:
-            down |= (from_s <= t) & (t < until_s) & (side[a] != side[b])
-        return ~down
+        down &= ~np.isin(pairs, self.wires)
+        return ~(down | severed(self._cuts, *np.divmod(pairs, len(self._ids)), t))
 
     def _sides(self, cut: Partition) -> Ints:
         """Each robot's side. Fragments are neighbourhoods, by where the robots are when the cut ends."""
@@ -91,7 +90,7 @@ class Links:
         if cut.robots:
             return np.isin(self._ids, cut.robots).astype(np.int64)
         a, b = np.triu_indices(robots, 1)
-        places = self._places(min(self._scenario.time_of(cut.until_s), self._scenario.duration_s))
+        places = self.places(min(self._scenario.time_of(cut.until_s), self._scenario.duration_s))
         gaps = coo_array((1 + self._routes.mine.distances_m(*places, a, b), (a, b)), shape=(robots, robots))
         order, parents = breadth_first_order(minimum_spanning_tree(gaps), 0, directed=False)
         return _branches(order, parents, min(cut.fragments, robots))
@@ -116,6 +115,14 @@ def interrupted(radio: RadioSettings, chance: Chance, pairs: Ints, t: Floats, en
         spell = (t[0] / spell_s + chance.uniform("outage phase", pairs)).astype(np.int64)
         down |= chance.uniform("out", pairs, spell) < radio.outages
     return down & (t < end_s) if radio.recovers else down
+
+
+def severed(cuts: list[Cut], a: Ints, b: Ints, t: Floats) -> Bools:
+    """(times, pairs): whether a partition is between the two. `t` is a column."""
+    down = np.zeros((len(t), len(a)), dtype=bool)
+    for from_s, until_s, side in cuts:
+        down |= (from_s <= t) & (t < until_s) & (side[a] != side[b])
+    return down
 
 
 def _branches(order: Ints, parents: Ints, count: int) -> Ints:

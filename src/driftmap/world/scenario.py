@@ -273,7 +273,10 @@ def _assign(table: dict[str, Any], dotted_key: str, value: object) -> None:
         if not isinstance(table, dict):
             raise InputError(f"{dotted_key}: {section} has no keys of its own")
     is_list = isinstance(value, str) and re.match(r"\s*\[", value)
-    table[key] = tomllib.loads(f"value = {value}")["value"] if is_list else value
+    try:
+        table[key] = tomllib.loads(f"value = {value}")["value"] if is_list else value
+    except tomllib.TOMLDecodeError as error:
+        raise InputError(f"{dotted_key}: it is no list in TOML: {error}") from None
 
 
 def _refuse_unknown_keys(table: dict[str, Any], known: dict[str, Any], prefix: str = "") -> None:

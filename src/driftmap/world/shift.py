@@ -123,9 +123,14 @@ class Shift:
 
     def links(self, from_s: float = 0.0) -> Iterator[LinkEvent]:
         """The events that give the links' states from that time on. The first may be a little earlier."""
-        return Links(
-            self.scenario, self._world.routes, self._stations, self._world.chance.of("links")
-        ).events(from_s)
+        return self.link_model().events(from_s)
+
+    def link_model(self) -> Links:
+        return Links(self.scenario, self._world.routes, self._stations, self._world.chance.of("links"))
+
+    @property
+    def world(self) -> World:
+        return self._world
 
     def faults(self) -> Sequence[FaultEvent]:
         return fault_events(self.scenario, self._world.routes.stop_s, self._world.chance.generator("faults"))

@@ -9,7 +9,7 @@ import numpy as np
 from driftmap.audit.checks.ages import Intake
 from driftmap.audit.checks.compare import NEAR_RAD, Finding, distances
 from driftmap.audit.checks.review import Review
-from driftmap.audit.evidence import absent_solo, digest_of, lacking, remembering
+from driftmap.audit.evidence import absent_solo, digest_of, lacking, lasts_of, remembering
 from driftmap.audit.network import FLAP_S, History
 from driftmap.audit.observed import Answer, Observations
 from driftmap.audit.streamed.abstract import Abstract, whole
@@ -148,3 +148,26 @@ class StalenessWatch:
         if len(missing := absent_solo(snapshot.evidence, self._logs[owner], last)):
             return answer.asked_s - max(intake.acknowledged_s(int(missing[0])), joined_s)
         return 0.0 if intake.is_measuring(answer.asked_s) else np.nan
+
+
+class NewsWatch:
+    """The age of the control room's newest measurement of each vehicle, whether or not that is in reach.
+
+    In a fleet with no control room, every vehicle that is asked stands in for one.
+    """
+
+    def __init__(self, run: Observations, intakes: Mapping[int, Intake]) -> None:
+        self._run, self._stations = run, set(run.stations)
+        self._intakes = {robot: each for robot, each in intakes.items() if robot not in self._stations}
+        self.ages_s: dict[int, list[float]] = defaultdict(list)
+
+    def add(self, answer: Answer, snapshot: Snapshot) -> None:
+        if answer.answered_s >= self._run.quiet_s or (
+            self._stations and answer.robot != self._run.stations[0]
+        ):
+            return
+        lasts = lasts_of(snapshot.evidence)
+        for vehicle, intake in self._intakes.items():
+            if vehicle != answer.robot and intake.last_by(answer.asked_s) >= 0:
+                since_s = intake.acknowledged_s(lasts[vehicle]) if vehicle in lasts else 0.0
+                self.ages_s[vehicle].append(max(answer.answered_s - since_s, 0.0))

@@ -24,7 +24,7 @@ from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.feeding import Feeding
 from driftmap.fleet.record import Sample
 from driftmap.model.answers import Pulse
-from driftmap.model.source import Source, relays_of
+from driftmap.model.source import Source, relays_of, stations_of
 from driftmap.robot.front import FETCHING_MAP
 from driftmap.system.clock import Clock
 from driftmap.system.cores import core_count
@@ -180,7 +180,7 @@ class Watch:
 
     def __init__(self, asker: Asker, crew: Crew, feeding: Feeding, source: Source) -> None:
         """Relays are left alone until the measurements stop."""
-        self._relays = set(relays_of(source))
+        self._relays, self._control_room = set(relays_of(source)), set(stations_of(source)[:1])
         fleet = set(source.robots) - self._relays
         self.timed: list[Sample] = []
         self.refusals: list[str] = []  # Of robots that were running, and had no map to fetch.
@@ -196,7 +196,7 @@ class Watch:
         self._pulses_per_s = max(PULSES_PER_CORE_S * core_count(), LEAST_PULSES_PER_S)
 
     async def mid_shift(self, airwaves: Airwaves, duration_s: float) -> None:
-        """Ask a few robots at a time, among them one that is cut off if there is any."""
+        """Ask a few robots at a time, among them any control room, and one that is cut off if any is."""
         round_s = max(3.0, duration_s / MID_SHIFT_ROUNDS)
         draw, count = random.Random(min(self._crew.members)), self._fleet_size - len(self._relays)
         while True:
@@ -204,6 +204,7 @@ class Watch:
             await self._clock.sleep_until((self._clock.now_s // round_s + 1) * round_s)
             running = [robot for robot in self._crew.in_state("running") if robot not in self._relays]
             asked = {robot for robot in running if draw.random() < ASKED_PER_ROUND / count}
+            asked |= self._control_room.intersection(running)
             if (cut_off := airwaves.cut_off(running)) and draw.random() < len(running) / count:
                 asked.add(draw.choice(cut_off))
             await asyncio.gather(*(self._take(robot, cut_off=robot in cut_off) for robot in asked))

@@ -46,7 +46,9 @@ class Bags:
             notes.add(self.name, "a bag whose times overlap no earlier one's starts with the shift")
         self.start_s = float(self._zeros_s[0])
         self.leads_s = {n: float(s - self.start_s) for n, s in enumerate(self._zeros_s) if s != self.start_s}
-        self.duration_s = float(max(drives[n].span_s[1] - self._zeros_s[n] for n in self.robots))
+        own_s = float(max(drives[n].span_s[1] - self._zeros_s[n] for n in self.robots))
+        self._stretch = radio.stretch(own_s)
+        self.duration_s = own_s * self._stretch
         self.notes = notes.lines()
 
     def _read(self, paths: Sequence[Path], notes: Notes) -> list[Drive]:
@@ -67,7 +69,8 @@ class Bags:
         return list(together.without_doubled_bundles(drives, paths, notes))
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
-        return islice(self._stream(robot), first_seq, None)
+        items = islice(self._stream(robot), first_seq, None)
+        return items if self._stretch == 1 else (replace(item, t=item.t * self._stretch) for item in items)
 
     def links(self) -> Iterator[LinkEvent] | None:
         return self._radio.applied_to(None, self.robots, self.duration_s)

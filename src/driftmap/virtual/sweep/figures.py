@@ -6,6 +6,7 @@ solution over every good measurement, and by how much of the fleet's map each ro
 """
 
 import math
+import pickle
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
@@ -17,9 +18,12 @@ from driftmap.audit.evidence import count_of, lasts_of
 from driftmap.audit.network import History
 from driftmap.audit.observed import Observations
 from driftmap.audit.report import Report
+from driftmap.comparing.judge import Judge, Paths
+from driftmap.comparing.posed import Posed
 from driftmap.model.answers import Snapshot, require_finite
 from driftmap.model.arrays import Floats
-from driftmap.model.beliefs import Evidence
+from driftmap.model.beliefs import Estimates, Evidence
+from driftmap.model.errors import InputError
 from driftmap.model.measurements import Sighting, Survey
 from driftmap.model.source import LinkEvent, Source, stations_of
 from driftmap.view.drawing import Drawer, Marks
@@ -93,6 +97,31 @@ class Scorer:
         return max(gaps_m, default=math.nan)
 
 
+def of_fleet(source: Source, auditor: Auditor, looks: Sequence[Paths]) -> list[Figures]:
+    """For each look at every vehicle's own path: its cost on the whole input, and its distances.
+
+    The input's measurements that are known to be false are left out.
+    """
+    try:
+        posed, truth = Posed.of(source, auditor.limits.plain_measurements), source.truth()
+    except InputError:  # It is too large, or empty.
+        return [{} for _ in looks]
+    evidence = posed.evidence(truth.false if truth else ())
+    solution = auditor.solution(
+        Snapshot(source.robots[0], None, Estimates.empty(), Estimates.empty(), evidence)
+    )
+    if solution is None:
+        return [{} for _ in looks]
+    judge, found, earlier = Judge(posed.problem(evidence), solution, truth), list[Figures](), None
+    for paths in looks:
+        if (text := pickle.dumps(paths)) != earlier:
+            score, earlier = judge.of(paths), text
+        names = ("cost", "batch_rms_m", "truth_rms_m")
+        figures = {f"fleet_{name}": x for name in names if (x := getattr(score, name, None)) is not None}
+        found.append(figures | {"batch_cost": solution.cost})
+    return found
+
+
 def of_radio(source: Source) -> Figures:
     """Of the vehicles in each second, by the source's links. No fault of a sweep's own counts."""
     events = None if (links := source.links()) is None else list(links)
@@ -117,13 +146,15 @@ def of_radio(source: Source) -> Figures:
 
 
 def of_report(report: Report) -> Figures:
-    staleness = report.staleness.seconds
+    staleness, news = report.staleness.seconds, report.staleness.news_age_s
     figures = {
         "settle_s": report.settling.settle_s,
         "floor_s": report.settling.floor_s,
         "final_groups": len(report.settling.group_sizes),
         "staleness_s": staleness.p50 if staleness else None,
         "longest_staleness_s": staleness.most if staleness else None,
+        "news_age_s": news.p50 if news else None,
+        "longest_news_age_s": news.most if news else None,
         "bytes": report.radio.total_bytes,
         "worst_m": report.accuracy.worst_m,
         "worst_rad": report.accuracy.worst_rad,

@@ -3,7 +3,7 @@
 import csv
 import math
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from driftmap.virtual.sweep.plot import axis_svg, calibration_svg, timeline_svg
@@ -28,16 +28,8 @@ def save(sweep: Sweep, summaries: Sequence[Summary], folder: Path) -> None:
     axes = list({key: None for each in summaries for key, _ in each.case.settings})
 
     def write(path: Path, rows: Iterator[tuple[Case, Row]]) -> None:
-        cells = [
-            {"engine": case.engine} | dict.fromkeys(axes) | dict(case.settings) | row for case, row in rows
-        ]
-        with path.open("w", encoding="utf-8", newline="") as file:
-            writer = csv.DictWriter(file, list({name: None for row in cells for name in row}) or ["engine"])
-            writer.writeheader()
-            writer.writerows(
-                {k: None if isinstance(x, float) and math.isnan(x) else x for k, x in row.items()}
-                for row in cells
-            )
+        cells = [{"engine": c.engine} | dict.fromkeys(axes) | dict(c.settings) | row for c, row in rows]
+        write_csv(path, cells, "engine")
 
     write(runs, ((s.case, _run_row(sweep, sample)) for s in summaries for sample in s.samples))
     write(summary, ((s.case, _summary_row(s)) for s in summaries))
@@ -48,6 +40,16 @@ def save(sweep: Sweep, summaries: Sequence[Summary], folder: Path) -> None:
     for key in axes:
         name = re.sub(r"[^\w.-]", "_", key)
         (folder / f"against-{name}.svg").write_text(axis_svg(summaries, key), encoding="utf-8")
+
+
+def write_csv(path: Path, rows: Sequence[Mapping[str, object]], lone_head: str) -> None:
+    """With every name that a row has, or that head if there is no row. NaN is an empty cell."""
+    with path.open("w", encoding="utf-8", newline="") as file:
+        writer = csv.DictWriter(file, list({name: None for row in rows for name in row}) or [lone_head])
+        writer.writeheader()
+        writer.writerows(
+            {k: None if isinstance(x, float) and math.isnan(x) else x for k, x in row.items()} for row in rows
+        )
 
 
 def _run_row(sweep: Sweep, sample: Sample) -> Row:

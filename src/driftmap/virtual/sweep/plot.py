@@ -23,7 +23,15 @@ _PANELS = {
     "groups": ("Radio groups", Axis("mean over the shift", from_zero=True), 1.0),
     "median_settle_s": ("Settle time", Axis("s, median", from_zero=True), 1.0),
     "staleness_s": ("Staleness in mid-shift", Axis("s, median", from_zero=True), 1.0),
+    "longest_news_age_s": ("Age of news", Axis("s, most", from_zero=True), 1.0),
     "median_bytes": ("Radio traffic", Axis("kB, median", from_zero=True), 1e-3),
+    "cpu_s": ("CPU for a robot", Axis("s, median", from_zero=True), 1.0),
+}
+_IN_TIME = {
+    "fleet_cost": ("The fleet's cost", Axis("on the whole input", log=True), 1.0),
+    "fleet_batch_rms_m": ("The fleet from the batch", Axis("m RMS", from_zero=True), 1.0),
+    "fleet_truth_rms_m": ("The fleet's path error", Axis("m RMS", from_zero=True), 1.0),
+    **{name: _PANELS[name] for name in ("trajectory_rms_m", "landmark_rms_m", "evidence_share")},
 }
 _LOG_SPAN = 30  # Values that span more than this factor get a logarithmic axis.
 
@@ -49,7 +57,7 @@ def axis_svg(summaries: Sequence[Summary], key: str) -> str:
         if key in others:
             value = str(others.pop(key))
             lines[Case(summary.case.engine, tuple(others.items())).label][value] = summary
-    across, place = _axis_of(key, list({value: None for line in lines.values() for value in line}))
+    across, place = axis_of(key, list({value: None for line in lines.values() for value in line}))
     plots = []
     for name, (title, up, scale) in _PANELS.items():
         curves = []
@@ -62,11 +70,10 @@ def axis_svg(summaries: Sequence[Summary], key: str) -> str:
 
 
 def timeline_svg(summaries: Sequence[Summary]) -> str:
-    """One robot's answers through the shift and the settling, pooled over seeds."""
+    """The fleet's paths and one robot's answers, through the shift and the settling, pooled over seeds."""
     plots, coloured = [], list(zip(summaries, colours(len(summaries)), strict=True))
     for along, label, factor in (("t", "seconds", 1.0), ("bytes", "kB sent by the fleet", 1e-3)):
-        for name in ("trajectory_rms_m", "landmark_rms_m", "evidence_share"):
-            title, up, scale = _PANELS[name]
+        for name, (title, up, scale) in _IN_TIME.items():
             points = [np.reshape([(x[along], x[name]) for x in s.timeline], (-1, 2)).T for s in summaries]
             curves = [
                 Curve(factor * xs, scale * ys, colour, summary.case.label)
@@ -81,7 +88,7 @@ def _sheet(plots: Sequence[Plot]) -> str:
     return svg(filled or plots[:1], paper=True, columns=3)
 
 
-def _axis_of(key: str, values: Sequence[str]) -> tuple[Axis, dict[str, float]]:
+def axis_of(key: str, values: Sequence[str]) -> tuple[Axis, dict[str, float]]:
     """And where each value is on it. Values that are not all numbers are evenly spaced."""
     try:
         place = {value: float(value) for value in values}

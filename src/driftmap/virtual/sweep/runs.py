@@ -1,29 +1,34 @@
 """The cases of a sweep, and its runs."""
 
 import itertools
+import math
 import shlex
+import time
 import traceback
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.figures import Coverage
 from driftmap.audit.report import Report, audit_with
+from driftmap.comparing.judge import Paths, paths_of
 from driftmap.engines.registry import warm_up, with_parameters
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source, vehicles_of
+from driftmap.robot.admission import MAX_ID
 from driftmap.virtual.cores import on_cores
 from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.run import observe
-from driftmap.virtual.sweep.figures import Figures, Scorer, of_radio, of_report
+from driftmap.virtual.sweep.figures import Figures, Scorer, of_fleet, of_radio, of_report
 
 MOMENTS = {"settled": "settled", "mid_shift": "in mid-shift", "cut_off": "on a cut-off robot"}
 # As shares of the shift: one robot is cut off from the first to the second, when it and another are asked.
 CUT_FROM, ASKED_AT = 0.4, 0.7
-LOOKS = 10  # At one robot, through the shift, and as many again while the fleet settles.
+LOOKS = 10  # Through the shift, and as many again while the fleet settles.
 DEFAULT_SETTLE_S = 30.0
 
 Axes = Mapping[str, Sequence[object]]
@@ -53,6 +58,7 @@ class Sample:
     timeline: dict[int, Figures] = field(default_factory=dict)  # By look, where the robot answered.
     error: str = ""
     trace: str = ""
+    cpu_s: float = math.nan  # For one robot. It is the one figure that a seed doesn't repeat.
 
     @property
     def broken(self) -> list[str]:
@@ -97,7 +103,8 @@ class Sweep:
         engine, source = self._opened(case, seed)
         fleet = VirtualFleet(source, engine, seed)
         asked, looks = _plan_questions(fleet, seed, self.cut_off), _plan_looks(fleet, seed, self.settle_s)
-        run = observe(fleet, self.settle_s)
+        began_s, run = time.process_time(), observe(fleet, self.settle_s)
+        cpu_s = time.process_time() - began_s - sum(look.cpu_s for look in looks.values())
         scorer, auditor = Scorer(source, run), Auditor(run.logs, run.truth, paths=run.paths)
         answers = [snapshot for answer in run.answers if (snapshot := answer.snapshot())]
         figures, report = scorer.of_answers(answers), audit_with(run, auditor)
@@ -107,10 +114,15 @@ class Sweep:
         coverage = {
             moment: Coverage.of([auditor.examine(snapshot)], dim) for moment, snapshot in asked.items()
         }
+        scores = of_fleet(source, auditor, [look.paths for look in looks.values()])
         timeline = {
-            look: so_far | scorer.of_answers([snapshot]) for look, (so_far, snapshot) in looks.items()
+            number: look.so_far | scorer.of_answers([look.snapshot]) | score
+            for (number, look), score in zip(looks.items(), scores, strict=True)
         }
-        return fleet, Sample(case, seed, report, figures, {"settled": report.coverage} | coverage, timeline)
+        coverage = {"settled": report.coverage} | coverage
+        return fleet, Sample(
+            case, seed, report, figures, coverage, timeline, cpu_s=cpu_s / len(source.robots)
+        )
 
     def command(self, case: Case, seed: int) -> str:
         """The command that repeats one run, and prints its report or its traceback."""
@@ -153,15 +165,25 @@ def _plan_questions(fleet: VirtualFleet, seed: int, cut_off: bool) -> dict[str, 
     return snapshots
 
 
-def _plan_looks(fleet: VirtualFleet, seed: int, settle_s: float) -> dict[int, tuple[Figures, Snapshot]]:
-    """Likewise: the time and the fleet's bytes so far, and the answer of the robot that is not cut off."""
+class _Look(NamedTuple):
+    so_far: Figures  # The time, and the fleet's bytes.
+    snapshot: Snapshot  # Of the robot that is not cut off.
+    paths: Paths
+    cpu_s: float  # That the look itself took.
+
+
+def _plan_looks(fleet: VirtualFleet, seed: int, settle_s: float) -> dict[int, _Look]:
+    """Likewise."""
     vehicles = vehicles_of(fleet.source)
     robot, looks = vehicles[seed % len(vehicles)], {}
 
     def look(number: int) -> None:
         if robot in fleet.up:
+            began_s, snapshot = time.process_time(), fleet.snapshot(robot)
             sent = sum(traffic.bytes for traffic in fleet.links.traffic().values())
-            looks[number] = {"t": fleet.now_s, "bytes": sent}, fleet.snapshot(robot)
+            paths = paths_of({r: fleet.engine(r).poses(0, MAX_ID, 1) for r in vehicles if r in fleet.up})
+            so_far = {"t": fleet.now_s, "bytes": sent}
+            looks[number] = _Look(so_far, snapshot, paths, time.process_time() - began_s)
 
     end_s = fleet.source.duration_s
     for number in range(1, LOOKS + 1):

@@ -25,7 +25,11 @@ _OF_ANSWERS: dict[str, Rule] = {
     "largest_error_m": ("largest_error_m", max),
     **{name: (name, mean) for name in ("map_share", "evidence_share", "rejected_share", "disputed")},
 }
-_IN_TIME: dict[str, Rule] = {"t": ("t", mean), "bytes": ("bytes", mean), **_OF_ANSWERS}
+_IN_TIME: dict[str, Rule] = {
+    **{name: (name, mean) for name in ("t", "bytes", "fleet_cost", "batch_cost")},
+    **{name: (name, rms) for name in ("fleet_batch_rms_m", "fleet_truth_rms_m")},
+    **_OF_ANSWERS,
+}
 POOLED: dict[str, Rule] = {
     "median_settle_s": ("settle_s", median),
     "longest_settle_s": ("settle_s", max),
@@ -38,6 +42,9 @@ POOLED: dict[str, Rule] = {
     "final_groups": ("final_groups", mean),
     "staleness_s": ("staleness_s", median),
     "longest_staleness_s": ("longest_staleness_s", max),
+    "news_age_s": ("news_age_s", median),
+    "longest_news_age_s": ("longest_news_age_s", max),
+    "cpu_s": ("cpu_s", median),
     "median_bytes": ("bytes", median),
     **_OF_ANSWERS,
     "least_map_share": ("least_map_share", min),
@@ -102,7 +109,7 @@ def summarise(samples: Iterable[Sample]) -> list[Summary]:
 
 def _summary(samples: list[Sample]) -> Summary:
     curves = {m: calibration_of([s.coverage[m] for s in samples if m in s.coverage]) for m in MOMENTS}
-    runs = [sample.figures for sample in samples]
+    runs = [sample.figures | {"cpu_s": sample.cpu_s} for sample in samples]
     looks = ([s.timeline[n] for s in samples if n in s.timeline] for n in range(1, 2 * LOOKS + 1))
     return Summary(
         samples[0].case,

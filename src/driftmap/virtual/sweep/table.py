@@ -40,7 +40,10 @@ _TABLES: dict[str, list[Column]] = {
         _figure("evidence\nheld %", "evidence_share", ".0f", 100),
         _figure("stale s\nmedian", "staleness_s", ".1f"),
         _figure("\nmost", "longest_staleness_s", ".1f"),
+        _figure("news age s\nmedian", "news_age_s", ".1f"),
+        _figure("\nmost", "longest_news_age_s", ".1f"),
         _figure("radio\nkB", "median_bytes", ",.0f", 1e-3),
+        _figure("CPU s\na robot", "cpu_s", ".2f"),
     ],
     "The final answers, in metres: RMS distances from the truth, and the RMS sigmas that were stated": [
         _figure("paths\nerror", "trajectory_rms_m", ".3f"),
