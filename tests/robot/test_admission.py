@@ -47,6 +47,9 @@ def informed(matrix):
         (prior(value=[1, 2, 3, 0, 0, 0, 0], sigma=[0.1] * 6), "quaternion"),
         (sighting(0, 0, value=[-3, 0]), "range"),
         (sighting(0, 0, model="sonar"), "model"),
+        (sighting(0, 0, model="pose"), "3 numbers"),
+        (sighting(0, 0, **POSE_3D), 'needs "model":"pose"'),
+        (survey(0, 7) | POSE_3D, 'needs "model":"pose"'),
         (prior(kind="guess"), "kind"),
         (prior(pose=-1), "pose"),
         (prior(pose=2**63), "pose"),
@@ -106,6 +109,13 @@ def test_information_with_a_condition_number_of_1e12_passes(size):
 
 def test_map_grid_coordinates_pass():
     assert admit(prior(value=[3.2e7, -5.4e7, 7.0]), survey(1, 7, 3.2e7, -5.4e7)).dimension == 2
+
+
+def test_three_numbers_of_a_tags_pose_are_in_the_plane():
+    whole = {"model": "pose", "value": [1, 2, 3], "sigma": [0.1] * 3}
+    assert admit(survey(0, 7) | whole, sighting(1, 0, **whole)).dimension == 2
+    with pytest.raises(InputError, match=r"seq 1: .*2D.*3D"):
+        admit(prior(0, **POSE_3D), sighting(1, 0, **whole))
 
 
 def test_the_first_value_fixes_the_dimension():

@@ -16,6 +16,7 @@ from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, false_redirects, faults_of, lasts_of, redirected
 from driftmap.audit.observed import Answer, Filed, Logs, Paths, Repeat, Truths
+from driftmap.audit.rotations import with_rotations
 from driftmap.audit.solving.calibration import Gaps, Loads, errors_of, loads_of
 from driftmap.audit.solving.normal import UnsolvableError
 from driftmap.audit.solving.problem import MINE, UNKNOWN, pooled, pose_named, used_of
@@ -253,6 +254,8 @@ class Auditor:
             for log in logs
             if (table := used_of(log, evidence).get(Kind.ODOMETRY))
         ]
+        turned = self._logs_of(evidence).values() if len(evidence.rotations) else ()
+        steps += [{Kind.ROTATION: log.tables[Kind.ROTATION]} for log in turned if Kind.ROTATION in log.tables]
         protection = Protection(solution, self.anchors(evidence) | pooled(steps))
         protection.has_all &= not (is_streamed and len(doubtful))
         return protection
@@ -312,14 +315,12 @@ class Auditor:
 
     def whole_logs(self, evidence: Evidence) -> list[Log]:
         lasts = lasts_of(evidence)
-        logs = (
-            read_log(robot, self._read(robot), lasts[robot] + 1) if robot in self._outlined else log
-            for robot, log in self.logs(lasts).items()
-        )
-        return [redirected(log, evidence) for log in logs]
+        whole = {x: read_log(x, self._read(x), lasts[x] + 1) for x in self._outlined & lasts.keys()}
+        return [*self._logs_of(evidence, whole).values()]
 
-    def _logs_of(self, evidence: Evidence) -> dict[int, Log]:
-        return {robot: redirected(log, evidence) for robot, log in self.logs(lasts_of(evidence)).items()}
+    def _logs_of(self, evidence: Evidence, whole: Mapping[int, Log] | None = None) -> dict[int, Log]:
+        logs = {**self.logs(lasts_of(evidence)), **(whole or {})}
+        return with_rotations({x: redirected(log, evidence) for x, log in logs.items()}, evidence, self._read)
 
     def _plain(self, evidence: Evidence, hints: Sequence[Snapshot], best: Solution | None) -> Solution | None:
         try:

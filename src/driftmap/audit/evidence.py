@@ -76,13 +76,13 @@ def rows_of(evidence: Evidence) -> Ints:
     return np.column_stack([robots, np.concatenate([_NO_RANGES, *evidence.included.values()])])
 
 
-def evidence_from(rows: Ints, rejected: Ints, anonymous: Ints, redirected: Ints) -> Evidence:
+def evidence_from(rows: Ints, rejected: Ints, anonymous: Ints, redirected: Ints, rotations: Ints) -> Evidence:
     """The inverse of `rows_of`."""
     starts = np.flatnonzero(np.diff(rows[:, 0], prepend=-1)).tolist()
     spans = map(slice, starts, [*starts[1:], len(rows)])
     ranges = np.ascontiguousarray(rows[:, 1:])
     included = dict(zip(rows[starts, 0].tolist(), map(ranges.__getitem__, spans), strict=True))
-    return Evidence(included, rejected, anonymous, redirected=redirected)
+    return Evidence(included, rejected, anonymous, redirected=redirected, rotations=rotations)
 
 
 def with_newest_rejections(evidence: Evidence) -> Evidence:
@@ -105,7 +105,8 @@ def count_of(evidence: Evidence) -> int:
 def digest_of(evidence: Evidence) -> bytes:
     """Equal for evidence that is written the same."""
     digest = hashlib.blake2b(np.ascontiguousarray(evidence.rejected, dtype=np.int64).tobytes())
-    digest.update(b"|" + evidence.anonymous.tobytes() + b"|" + evidence.redirected.tobytes())
+    for rows in evidence.anonymous, evidence.redirected, evidence.rotations:
+        digest.update(b"|" + rows.tobytes())
     for robot, ranges in sorted(evidence.included.items()):
         if len(ranges):
             digest.update(f"|{robot}:{len(ranges)}|".encode() + ranges.tobytes())

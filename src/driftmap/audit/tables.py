@@ -9,8 +9,11 @@ from operator import attrgetter
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from driftmap.geometry import GROUPS
+from driftmap.geometry.tag_poses import split
 from driftmap.model import measurements as raw
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -31,6 +34,7 @@ class Kind(IntEnum):
     POSITION_SIGHTING = 6
     SURVEY = 7
     TILT = 8
+    ROTATION = 9  # No log has these by itself: see `rotations.py`.
 
 
 TO_PEERS = (Kind.CLOSURE, Kind.PEER_SIGHTING)
@@ -103,7 +107,7 @@ class Log:
 
     def outline(self) -> "Log":
         """All that other robots' measurements can depend on, without the bulk of odometry and sightings."""
-        light = {kind: t for kind, t in self.tables.items() if kind in OUTLINED}
+        light = {kind: t for kind, t in self.tables.items() if kind in (*OUTLINED, Kind.ROTATION)}
         return Log(self.robot, self.dim, self.kinds, light, self.pose_ids, self.pose_seqs, self.last_seen)
 
 
@@ -138,7 +142,7 @@ def named_poses(tables: dict[Kind, Table]) -> tuple[Ints, Ints]:
     """Every mention of one of the robot's own poses that brings it into being: the ids, and the `seq`s."""
     ids, seqs = [np.empty(0, dtype=np.int64)], [np.empty(0, dtype=np.int64)]
     for kind, table in tables.items():
-        if kind not in (Kind.START, Kind.PRIOR, Kind.SURVEY):
+        if kind not in (Kind.START, *ANCHORS, Kind.ROTATION):
             ids.append(table.pose)
             seqs.append(table.seq)
         if kind in (Kind.START, Kind.PRIOR, Kind.ODOMETRY):
@@ -151,11 +155,28 @@ def _by_kind(chunk: list[raw.Measurement]) -> dict[Kind, list[Any]]:
     by_type: dict[type, list[Any]] = defaultdict(list)
     for measurement in chunk:
         by_type[type(measurement)].append(measurement)
-    sightings = by_type.pop(raw.Sighting, [])
+    for of_tags in raw.Sighting, raw.Survey:
+        by_type[of_tags] = _as_positions(by_type[of_tags])
+    sightings = by_type.pop(raw.Sighting)
     by_kind = {_LAYOUT[type_][0]: items for type_, items in by_type.items()}
     by_kind[Kind.POLAR_SIGHTING] = [s for s in sightings if s.model != "position"]
     by_kind[Kind.POSITION_SIGHTING] = [s for s in sightings if s.model == "position"]
     return {kind: items for kind, items in by_kind.items() if items}
+
+
+def split_poses(items: list[Any]) -> tuple[Floats, Floats, Floats]:
+    """Of tags: the poses, the roots of their positions, and the covariances of their rotations."""
+    group = GROUPS[raw.dimension_of(items[0]) or 2]
+    poses = group.normalised(_rows([item.value for item in items]))
+    return poses, *split(group, poses, _roots(items))
+
+
+def _as_positions(items: list[Any]) -> list[Any]:
+    if places := [at for at, item in enumerate(items) if item.model == "pose"]:
+        for at, root in zip(places, split_poses([items[at] for at in places])[1], strict=True):
+            stated = {"value": items[at].value[: len(root)], "information": (root.T @ root).tolist()}
+            items[at] = replace(items[at], model="position", sigma=None, **stated)
+    return items
 
 
 def _table_of(robot: int, kind: Kind, items: list[Any]) -> Table:

@@ -17,7 +17,7 @@ from driftmap.bridge.window import Beginning, Progress, Window
 from driftmap.client import RobotClient, RobotError
 from driftmap.formats.bags.messages import may_be_read
 from driftmap.formats.bags.settings import Note, Settings
-from driftmap.formats.bags.surveys import surveys_of
+from driftmap.formats.bags.surveys import surveys_of, with_rotations
 from driftmap.model.errors import InputError
 
 TURN_S = 0.2
@@ -40,6 +40,7 @@ def run(
     """Until `stop` is set. Raises `InputError` if the settings fit none of the topics for `wait_s`."""
     settings, note = Settings.of(overrides), _Seldom(say)
     surveys = surveys_of(settings, lambda what: note(f"{settings.surveys}: {what}"))
+    settings = with_rotations(settings, surveys, note)
     with closing(Spool(folder)) as spool, closing(Graph()) as graph:
         has_news, failure = threading.Event(), Future[None]()
 

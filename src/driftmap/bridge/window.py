@@ -153,7 +153,8 @@ class Window:
             return []
         keys = list(zip(looks.times_s.tolist(), looks.tags.tolist(), strict=True))
         is_new = np.array([key not in progress.seen for key in keys], dtype=bool)
-        made = [*measurer.surveys(self.surveys), *measurer.more(stretch, looks.only(is_new), until_s)]
+        made = [*measurer.surveys(self.surveys)]
+        made += measurer.more(stretch, looks.only(is_new), self._settings.sigma_rad, until_s)
         at, self.surveys = int(times_s.searchsorted(time_s := measurer.kept_s[-1])), ()
         since_s = time_s - KEPT_S
         first = min(int(times_s.searchsorted(since_s)), max(at - _FEWEST_KEPT, 0))

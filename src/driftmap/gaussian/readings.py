@@ -2,12 +2,31 @@
 
 from collections.abc import Sequence
 from itertools import chain as flattened
+from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from driftmap.gaussian import regular
+from driftmap.geometry import Group
+from driftmap.geometry.tag_poses import split
 from driftmap.model.arrays import Floats
-from driftmap.model.measurements import Noisy
+from driftmap.model.measurements import Noisy, Sighting, Survey
+
+OfTag = TypeVar("OfTag", Sighting, Survey)
+
+
+def as_points(group: Group, measurements: Sequence[OfTag]) -> Sequence[OfTag]:
+    """With a tag's position in place of its whole pose."""
+    if not (whole := [m for m in measurements if m.model == "pose"]):
+        return measurements
+    poses = group.normalised(as_rows([m.value for m in whole], group.size))
+    roots = split(group, poses, noise_roots(whole, group.dof))[0]
+    points = (
+        replace(m, model="position", value=m.value[: group.dim], sigma=None, information=information)
+        for m, information in zip(whole, (roots.mT @ roots).tolist(), strict=True)
+    )
+    return [next(points) if m.model == "pose" else m for m in measurements]
 
 
 def noise_roots(measurements: Sequence[Noisy], size: int) -> Floats:

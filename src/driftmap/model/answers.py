@@ -54,6 +54,9 @@ class EvidenceJson(msgspec.Struct, omit_defaults=True):
     doubtful: list[tuple[int, int]] = []  # Steps of odometry that are used, but that `protection_m` doubts.
     # Robot, `seq` and peer: closures whose peer's drive has since been given that id.
     redirected: list[tuple[int, int, int]] = []
+    # Of sightings that give a tag's pose, only the position counts, but for these. The second are rejected.
+    rotations: list[tuple[int, int]] = []
+    flipped: list[tuple[int, int]] = []
 
 
 class Heading(msgspec.Struct, kw_only=True):
@@ -305,9 +308,9 @@ def evidence_to_json(evidence: Evidence) -> EvidenceJson:
     included: Any = {int(x): msgspec.Raw(_dumped(ranges)) for x, ranges in sorted(evidence.included.items())}
     rows, tracks = evidence.anonymous[:, :4].tolist(), evidence.anonymous[:, 4].tolist()
     shared = tracks * (len({*tracks}) < len(tracks))
-    return EvidenceJson(
-        included, rejected, rows, shared, evidence.doubtful.tolist(), evidence.redirected.tolist()
-    )
+    rotations = (evidence.rotations[evidence.rotations[:, 2] == is_used, :2] for is_used in (1, 0))
+    listed = (each.tolist() for each in (evidence.doubtful, evidence.redirected, *rotations))
+    return EvidenceJson(included, rejected, rows, shared, *listed)
 
 
 def evidence_from_json(evidence: EvidenceJson) -> Evidence:
@@ -319,4 +322,6 @@ def evidence_from_json(evidence: EvidenceJson) -> Evidence:
     rows = [(*row, track) for row, track in zip(evidence.anonymous, tracks, strict=True)]
     anonymous = np.array(rows, dtype=np.int64).reshape(-1, 5)
     redirected = np.array(evidence.redirected, dtype=np.int64).reshape(-1, 3)
-    return Evidence(included, pairs(evidence.rejected), anonymous, pairs(evidence.doubtful), redirected)
+    verdicts = [(*x, 1) for x in evidence.rotations] + [(*x, 0) for x in evidence.flipped]
+    rest = pairs(evidence.doubtful), redirected, np.array(sorted(verdicts), dtype=np.int64).reshape(-1, 3)
+    return Evidence(included, pairs(evidence.rejected), anonymous, *rest)

@@ -61,14 +61,14 @@ class Odometry(Noisy, tag="odometry", kw_only=True):
 
 
 class Sighting(Noisy, tag="sighting", kw_only=True):
-    """A landmark as range and bearing (and elevation, in 3D), or as a position in the robot's frame.
+    """A landmark as range and bearing (and elevation, in 3D), or its position or pose in the robot's frame.
 
     A `trusted` sighting is known to be of that landmark, and is never rejected.
     """
 
     pose: Id
     landmark: Id
-    model: Literal["range_bearing", "position"] = "range_bearing"
+    model: Literal["range_bearing", "position", "pose"] = "range_bearing"
     trusted: bool = False
 
 
@@ -90,13 +90,14 @@ class PeerSighting(Noisy, tag="peer_sighting", kw_only=True):
 
 
 class Survey(Noisy, tag="survey", kw_only=True):
-    """A landmark's position in the mine's frame. Equal surveys are one piece of evidence.
+    """A landmark's position in the mine's frame, or its pose. Equal surveys are one piece of evidence.
 
     One that `supersedes` has those with a lower number rejected, unless it is rejected itself. True is 1.
     """
 
     landmark: Id
-    # Logs of earlier releases may have anything here, as an extra field.
+    # Logs of earlier releases may have anything in these two, as extra fields.
+    model: Annotated[Any, msgspec.Meta(extra_json_schema={"enum": ["position", "pose"]})] = None
     supersedes: Annotated[Any, msgspec.Meta(extra_json_schema={"type": ["boolean", "integer"]})] = None
 
     @property
@@ -122,11 +123,18 @@ class Tilt(Noisy, tag="tilt", kw_only=True):
 Measurement = Start | PosePrior | Odometry | Sighting | Closure | PeerSighting | Survey | Tilt
 
 
+def has_pose(measurement: Measurement) -> bool:
+    """Whether its value is a pose."""
+    if isinstance(measurement, Sighting | Survey):
+        return bool(measurement.model == "pose")
+    return isinstance(measurement, PosePrior | Odometry | Closure)
+
+
 def dimension_of(measurement: Measurement) -> int | None:
     """2 or 3, going by the length of the value; None for a `Start`, which has no value."""
     if isinstance(measurement, Start):
         return None
-    if isinstance(measurement, PosePrior | Odometry | Closure):
+    if has_pose(measurement):
         return 2 if len(measurement.value) == 3 else 3
     return 3 if isinstance(measurement, Tilt) else len(measurement.value)
 

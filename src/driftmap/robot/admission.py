@@ -31,6 +31,7 @@ from driftmap.model.measurements import (
     decode_object,
     dimension_of,
     excess_of,
+    has_pose,
 )
 
 MAX_ID = 2**63 - 1
@@ -177,11 +178,12 @@ def check_values(measurement: Measurement) -> None:
     if isinstance(measurement, Survey) and measurement.rank is None:
         raise InputError("supersedes must be true, false or a whole number that is not negative")
     value = measurement.value
-    is_pose = isinstance(measurement, PosePrior | Odometry | Closure)
-    lengths = (3, 7) if is_pose else (2, 3)
+    lengths = (3, 7) if has_pose(measurement) else (2, 3)
     if isinstance(measurement, Tilt) and len(value) != 2:
         raise InputError(f"a tilt's value needs 2 numbers, roll and pitch, not {len(value)}")
     if len(value) not in lengths:
+        if len(value) == 7 and isinstance(measurement, Sighting | Survey):
+            raise InputError('a value of 7 numbers is a tag\'s whole pose, which needs "model":"pose"')
         raise InputError(f"value needs {lengths[0]} numbers in 2D or {lengths[1]} in 3D, not {len(value)}")
     for number in value:
         if not -MAX_MAGNITUDE <= number <= MAX_MAGNITUDE:
@@ -313,7 +315,8 @@ class Admitted:
             return False
         newest = self._lasts[-1]
         if type(measurement) is Sighting:
-            return measurement.pose == newest and len(measurement.value) == self.dimension
+            is_usual = measurement.pose == newest and measurement.model != "pose"
+            return is_usual and len(measurement.value) == self.dimension
         if (
             type(measurement) is Odometry
             and measurement.from_ == newest == measurement.to - 1

@@ -12,7 +12,7 @@ import numpy as np
 
 from driftmap.gaussian import regular
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.readings import noise_roots
+from driftmap.gaussian.readings import as_points, noise_roots
 from driftmap.gaussian.widening import pose_turns, widened
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
@@ -81,7 +81,7 @@ class Track:
             match m:
                 case Odometry() if max(m.from_, m.to) > self.pose:
                     self._drive(m)
-                case Sighting():
+                case Sighting() if m.model != "pose" or m.landmark not in self._fix.provenance.few_rotations:
                     sightings.append(m)
                     self._blind = 0
                 case Tilt():
@@ -91,7 +91,7 @@ class Track:
                 case _:
                     raise NeedsSolve(f"a {type(m).__name__}")
         if sightings:
-            self._check_sightings(sightings)
+            self._check_sightings(as_points(self._group, sightings))
 
     def surroundings(self) -> Surroundings | None:
         """As seen from the newest pose, unless those take a solve."""

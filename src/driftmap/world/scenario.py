@@ -51,6 +51,7 @@ class TagSettings(Section, frozen=True):
     spacing_m: Annotated[float, Meta(ge=0.5, le=1e4)] = 8.0
     reach_m: Annotated[float, Meta(ge=3, le=200)] = 10.0
     field_of_view_rad: Annotated[float, Meta(gt=0, le=6.3)] | None = None  # Unset, cameras look all round.
+    model: Literal["range_bearing", "pose"] = "range_bearing"  # With "pose", surveys give poses too.
     untagged: Share = 0.0
     shuffled_ids: bool = False
     along: Literal["lines", "headings", "tunnels"] = "lines"  # A generated mine's always go by tunnel.
@@ -59,7 +60,7 @@ class TagSettings(Section, frozen=True):
 
 
 class ControlSettings(Section, frozen=True):
-    survey: Literal["spaced", "portal", "none"] = "spaced"
+    survey: Literal["spaced", "portal", "one", "none"] = "spaced"
     survey_spacing_m: Annotated[float, Meta(ge=1, le=1e7)] = 500.0
     priors: Share = 1.0
 
@@ -90,6 +91,8 @@ class NoiseSettings(Section, frozen=True):
     prior_m: Sigma = 0.02
     prior_rad: Sigma = 0.002
     survey_m: Sigma = 0.005
+    survey_rad: Sigma = 0.005  # These two are of a tag's rotation, where it is measured.
+    tag_rad: Sigma = 0.03
     tilt_rad: Sigma = 0.01
     understated: Annotated[float, Meta(ge=0, le=100)] = 1.0  # The real noise over the stated noise.
     odometry_scale: Annotated[float, Meta(ge=0.1, le=10)] = 1.0  # The measured distance over the real one.
@@ -109,6 +112,7 @@ class OutlierSettings(Section, frozen=True):
     in_runs: Share = 0.4
     nearby: Share = 0.5
     misread_tags: Share = 0.0
+    flipped_tags: Share = 0.0  # Of the sightings that give a pose.
     twin_tags: Count = 0
     wrong_surveys: Count = 0
     wrong_priors: Count = 0
@@ -293,6 +297,8 @@ def _check_together(scenario: Scenario) -> None:
     """The rules that involve more than one key."""
     if scenario.mine.levels > 1 and scenario.dimension == 2:
         raise InputError("mine.levels: more than one level needs dimension = 3")
+    if scenario.outliers.flipped_tags and scenario.tags.model != "pose":
+        raise InputError('outliers.flipped_tags: only sightings with tags.model = "pose" can flip')
     if scenario.rates.tilts_per_s and scenario.dimension == 2:
         raise InputError("rates.tilts_per_s: tilts need dimension = 3")
     for key in "camera_roll", "camera_pitch":

@@ -294,18 +294,34 @@ class Stream:
         moves, tag = self._world.moves, plan.sighting_tag
         places = np.where((poses / hz < moves.at_s[tag])[:, None], tags.positions[tag], moves.positions[tag])
         cameras = group.retract(stands, self._mount) if self._mount.any() else stands
-        values = group.polar(group.to_local(cameras, places))[0]
-        values += self._errors(sigma, "sighting", poses, plan.sighting_tag)
-        values[:, 0] = np.abs(values[:, 0])
+        if (model := self._world.scenario.tags.model) == "pose":
+            sigma = self._sigma(group.dof, group.dim, self._noise.sighting_m, self._noise.tag_rad)
+            facing_rad, (east, north) = tags.facing_rad(tag), (cameras[:, :2] - places[:, :2]).T
+            # A flat tag looks nearly the same when it is mirrored about the line of sight.
+            flips = self._happens(self._world.scenario.outliers.flipped_tags, "flip", poses, tag)
+            facing_rad = np.where(flips, 2 * np.arctan2(north, east) - facing_rad, facing_rad)
+            values = group.between(cameras, self._upright(places, facing_rad))
+            values = group.retract(values, self._errors(sigma, "sighting", poses, tag))
+        else:
+            values = group.polar(group.to_local(cameras, places))[0]
+            values += self._errors(sigma, "sighting", poses, plan.sighting_tag)
+            values[:, 0] = np.abs(values[:, 0])
         read = plan.sighting_tag.copy()
         if plan.misread.any():
             read[plan.misread] = self._misreadings(poses[plan.misread], read[plan.misread])
         return [
-            Sighting(seq=seq, t=pose / hz, pose=pose, landmark=landmark, value=value, sigma=sigma)
+            Sighting(
+                seq=seq, t=pose / hz, pose=pose, landmark=landmark, model=model, value=value, sigma=sigma
+            )
             for pose, landmark, value, seq in zip(
                 poses.tolist(), tags.ids[read].tolist(), _listed(values), seqs, strict=False
             )
         ]
+
+    def _upright(self, places: Floats, headings_rad: Floats) -> Floats:
+        poses = self._group.exp(np.outer(headings_rad, np.eye(self._group.dof)[-1]))
+        poses[:, : self._group.dim] = places
+        return poses
 
     def _misreadings(self, poses: Ints, tags: Ints) -> Ints:
         """The next tag along the wall, or any other."""
@@ -317,9 +333,17 @@ class Stream:
 
     def _surveys(self, plan: Plan, seqs: Iterator[int]) -> list[Survey]:
         tags, sigma = self._world.tags, [self._noise.survey_m] * self._group.dim
-        values = _listed(self._world.placed(tags.surveys[plan.survey_tag]))
+        surveys, model = tags.surveys[plan.survey_tag], None
+        if self._world.scenario.tags.model == "pose":
+            group, noise, model = self._group, self._noise, "pose"
+            sigma = self._sigma(group.dof, group.dim, noise.survey_m, noise.survey_rad)
+            surveys = self._upright(surveys, tags.facing_rad(plan.survey_tag))
+            surveys = group.retract(
+                surveys, tags.survey_turns(plan.survey_tag) * noise.survey_rad * noise.understated
+            )
+        values = _listed(self._world.placed(surveys))
         return [
-            Survey(seq=seq, t=pose / self._hz, landmark=landmark, value=value, sigma=sigma)
+            Survey(seq=seq, t=pose / self._hz, landmark=landmark, model=model, value=value, sigma=sigma)
             for pose, landmark, value, seq in zip(
                 plan.survey_pose.tolist(), tags.ids[plan.survey_tag].tolist(), values, seqs, strict=False
             )

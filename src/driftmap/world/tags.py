@@ -44,7 +44,7 @@ class Tags:
         hung: Mapping[int, list[float]] | None = None,
     ) -> None:
         """Those `hung` in a drawn mine by earlier shifts stay as they are."""
-        self._mine, dim, rng = mine, mine.group.dim, chance.generator("tags")
+        self._mine, self._chance, dim, rng = mine, chance, mine.group.dim, chance.generator("tags")
         stride = max(1, round(scenario.control.survey_spacing_m / scenario.tags.spacing_m))
         if drawing is None or scenario.tags.along == "tunnels":
             self._spread_over_tunnels(scenario, rng)
@@ -61,7 +61,7 @@ class Tags:
             turns = rank + chance.below(stride, "control", heading) * (heading > 0)
             errors = chance.vectors(dim, "surveys", self.ids)
         # Enough tags at the portal to make the frame rigid, with one to spare, and then one at each spacing.
-        at_portal = (np.arange(len(self.ids)) <= dim) & (scenario.control.survey != "none")
+        at_portal = np.arange(len(self.ids)) < {"none": 0, "one": 1}.get(scenario.control.survey, dim + 1)
         self.surveyed: Bools = at_portal | ((turns % stride == 0) & (scenario.control.survey == "spaced"))
         self.surveys = self.positions + scenario.noise.survey_m * scenario.noise.understated * errors
         by_id = chance.of("blunders") if drawing and scenario.tags.along == "lines" else None
@@ -88,6 +88,16 @@ class Tags:
         order = order[gap_m[order] <= ON_A_WALL_M]
         self._tunnel, self._along_m = tunnel[order], along_m[order]
         self.ids, self.positions = ids[order], positions[order]
+
+    def facing_rad(self, tags: Ints) -> Floats:
+        """The heading of each one's x axis, which points at the middle of its tunnel."""
+        across = self._mine.pose_at(self._tunnel[tags], self._along_m[tags])[:, :2] - self.positions[tags, :2]
+        return np.arctan2(across[:, 1], across[:, 0])
+
+    def survey_turns(self, tags: Ints) -> Floats:
+        """The errors of their surveys' rotations, as tangent vectors in sigmas."""
+        group = self._mine.group
+        return self._chance.vectors(group.dof, "turns", self.ids[tags]) * (np.arange(group.dof) >= group.dim)
 
     def in_view(self, cells: Ints) -> tuple[Ints, Ints]:
         """Every (index into `cells`, tag in view from that cell), in order."""

@@ -144,7 +144,7 @@ def good_evidence(evidence: Evidence, suspects: Suspects, two_placed: Ints) -> E
     if len(good) > max(_FEW, len(false)):
         rejected -= good
     pairs = np.array(sorted(rejected), dtype=np.int64).reshape(-1, 2)
-    return Evidence(evidence.included, pairs, evidence.anonymous)
+    return Evidence(evidence.included, pairs, evidence.anonymous, rotations=evidence.rotations)
 
 
 def kept_false(suspects: Suspects, solution: Solution, uses_them: bool) -> Iterator[str]:

@@ -45,7 +45,7 @@ def refined(triangle: Triangle, problem: Problem, state: Floats) -> Triangle:
 def _has_unused_axes(factors: Factors) -> bool:
     """A prior's leave a whole frame free, whose exact variance would drown those within it."""
     weights = np.square(factors.root).sum(axis=1)
-    return factors.kind not in (Kind.PRIOR, Kind.SURVEY) and bool(
+    return factors.kind not in (Kind.PRIOR, Kind.SURVEY, Kind.ROTATION) and bool(
         (weights.min(axis=1) < _UNUSED * weights.max(axis=1)).any()
     )
 

@@ -37,7 +37,9 @@ def abstracts(desks: Desks, answers: Sequence[Answer], to_solve: bool) -> Iterat
             if s.digest not in known:
                 if not to_solve and len(known) > 16:
                     del known[next(iter(known))]
-                known[s.digest] = evidence_from(s.included, s.rejected, s.anonymous, s.redirected)
+                known[s.digest] = evidence_from(
+                    s.included, s.rejected, s.anonymous, s.redirected, s.rotations
+                )
             yield Abstract(
                 *(answer.robot, s.peer_age_s, nothing, nothing, known[s.digest], s.noise_scale),
                 answer=answer,

@@ -115,6 +115,7 @@ class Desk:
             evidence.rejected,
             evidence.anonymous,
             evidence.redirected,
+            evidence.rotations,
             sorted({*snapshot.landmarks.frames, *snapshot.poses.frames}),
             snapshot.poses.ids if request.to_solve else _NO_IDS,
             None if optimum is None or request.to_solve else distances(snapshot, optimum),

@@ -10,7 +10,7 @@ from driftmap.audit.solving.solution import SAMPLED_POSES
 from driftmap.audit.solving.ties import Skeleton
 from driftmap.audit.solving.tilts import NO_PLUMBS, Plumbs
 from driftmap.audit.streamed.condense import Sketch
-from driftmap.audit.tables import TO_PEERS, Kind, Table
+from driftmap.audit.tables import MINE_POSE, TO_PEERS, Kind, Table
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -61,7 +61,7 @@ def plan_of(
     direct_work: float,
 ) -> Plan:
     """`sketches_of` sketches every robot, given the pose ids that each should keep."""
-    links = [tables[kind] for kind in TO_PEERS if kind in tables]
+    links = [tables[kind] for kind in (*TO_PEERS, Kind.ROTATION) if kind in tables]
     named = named_by_links(links)
     sketches = sketches_of(lambda robot: np.r_[wanted.kept.get(robot, _NO_IDS), named.get(robot, _NO_IDS)])
     variables = _variables(sketches, tables)
@@ -109,7 +109,7 @@ def named_by_links(links: Collection[Table]) -> dict[int, Ints]:
     """By robot, the ids of its poses at either end of these closures or peer sightings."""
     owners = np.concatenate([_NO_IDS, *(column for t in links for column in (t.robot, t.peer))])
     ids = np.concatenate([_NO_IDS, *(column for t in links for column in (t.pose, t.target))])
-    return {robot: ids[rows] for robot, rows in rows_by(owners)}
+    return {robot: ids[rows][ids[rows] != MINE_POSE] for robot, rows in rows_by(owners)}
 
 
 def work_to_factorise(closures: int, landmarks: int) -> float:
@@ -164,7 +164,7 @@ def _split(between: list[Factors], clusters: Ints, loose: Bools) -> tuple[list[F
     """A closure is iterated on only if the rest already holds its ends together, rigidly and tightly."""
     direct, iterated = [], []
     for f in between:
-        if f.kind is Kind.SURVEY:
+        if f.kind in (Kind.SURVEY, Kind.ROTATION):
             direct.append(f)
             continue
         needed = loose[f.a] | loose[f.b] | (clusters[f.a] != clusters[f.b])

@@ -60,6 +60,7 @@ class Summary(msgspec.Struct):
     rejected: Ints
     anonymous: Ints
     redirected: Ints
+    rotations: Ints
     frames: list[str]
     pose_ids: Ints
     distances: Finding | None  # From the solution that judged the robot's final answer, if this desk has it.

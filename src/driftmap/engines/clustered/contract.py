@@ -78,6 +78,7 @@ class Subject(IntEnum):
     OLD_BOUNDARY = 15  # A checksum: a sum's boundary as it was before it came to need what no neighbour has.
     RELAYED_POSES = 16  # Another robot's id: its last state that can be placed, if the newest can't.
     EARLY = 17  # Nothing: lives whose conditionals an earlier release had used before their time.
+    ROTATION = 20  # A seq: the rotation in that sighting of a tag's pose.
 
 
 @dataclass(frozen=True, slots=True)

@@ -15,6 +15,7 @@ from driftmap.engines.loopy.landmarks import LandmarkEdges
 from driftmap.engines.loopy.sweep import covariances_of
 from driftmap.engines.loopy.wire import Head, LeftOut, Messages, Topic
 from driftmap.gaussian.factor import MINE, frame_name
+from driftmap.gaussian.readings import as_points
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import (
@@ -173,9 +174,8 @@ class LoopyEngine:
             self._intake = Intake(self._robot, GROUPS[dim], self._damping)
         if self._pending:
             batch, self._pending, graph = self._pending, [], self._intake.graph
-            for survey in batch:
-                if isinstance(survey, Survey):
-                    self._hold_survey(survey)
+            for survey in as_points(self._intake.group, [m for m in batch if isinstance(m, Survey)]):
+                self._hold_survey(survey)
             start = len(graph.factors)
             self._intake.add(batch)
             for first in range(start, len(graph.factors), WINDOW):

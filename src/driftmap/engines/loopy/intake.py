@@ -7,6 +7,7 @@ import numpy as np
 from driftmap.engines.loopy.graph import FRAME, Graph, Model
 from driftmap.gaussian.factor import MINE
 from driftmap.gaussian.message import PoseKey
+from driftmap.gaussian.readings import as_points
 from driftmap.geometry import Group
 from driftmap.geometry.fixes import is_fix
 from driftmap.geometry.vertical import level_axes, up_of
@@ -133,6 +134,7 @@ class Intake:
         if isinstance(m, Odometry):
             return m, (self._pose(m.from_), self._pose(m.to)), Model.POSE, False
         if isinstance(m, Sighting):
+            (m,) = as_points(self.group, [m])
             model = Model.POSITION if m.model == "position" else Model.POLAR
             return m, (self._pose(m.pose), self._landmark(m, model)), model, True
         if isinstance(m, Closure):

@@ -99,7 +99,7 @@ class Likeness:
             self.dimension = self.dimension or dimension_of(item)
             self.is_anchored |= isinstance(item, PosePrior | Survey)
             if isinstance(item, Survey):  # Equal ones count once anyway.
-                self.surveys[item.landmark] = item.value, max(_sigmas(item))
+                self.surveys[item.landmark] = _point_of(item)
                 continue
             # A dock's prior is the same every day. `Noisy` stands for the other kinds together.
             for kind in [PosePrior] if isinstance(item, PosePrior) else [type(item), Noisy]:
@@ -149,13 +149,18 @@ def _sigmas(item: Noisy) -> list[float]:
         sigmas = item.sigma or np.sqrt(np.abs(np.diag(np.linalg.inv(np.array(item.information))))).tolist()
     except ValueError:
         sigmas = []
-    return sigmas if len(sigmas) == len(item.value) > 1 else [math.inf] * 2
+    return sigmas if len(sigmas) == min(len(item.value), 6) > 1 else [math.inf] * 2
+
+
+def _point_of(item: Sighting | Survey) -> _Reading:
+    dim = dimension_of(item) if item.model == "pose" else None
+    return item.value[:dim], max(_sigmas(item)[:dim])
 
 
 def _place_of(sighting: Sighting) -> _Reading:
     sigmas = _sigmas(sighting)
-    if sighting.model == "position" or math.inf in sigmas:
-        return sighting.value, max(sigmas)
+    if sighting.model != "range_bearing" or math.inf in sigmas:
+        return _point_of(sighting)
     range_m, bearing, elevation = [*sighting.value, 0.0][:3]
     flat_m = range_m * math.cos(elevation)
     place = [flat_m * math.cos(bearing), flat_m * math.sin(bearing), range_m * math.sin(elevation)]

@@ -80,7 +80,10 @@ class Drive:
                 path=path, drifts=stretch.drifts[:, axes], is_stated=stretch.is_stated[:, axes]
             )
 
-        sightings = [seen._replace(points=SPACE.from_local(fixed, seen.points)) for seen in self.sightings]
+        sightings = [
+            seen._replace(points=SPACE.from_local(fixed, seen.points), axes=SPACE.rotation(fixed) @ seen.axes)
+            for seen in self.sightings
+        ]
         return replace(self, stretches=list(map(turned, self.stretches)), sightings=sightings, turn=fixed)
 
     def sigmas_m(self, settings: Settings, note: Note, earlier: Floats = _NO_SCATTER) -> list[Floats]:

@@ -19,6 +19,7 @@ from driftmap.model.measurements import Measurement, Odometry, Sighting, Start
 _AXES = {2: [0, 1, 5], 3: [0, 1, 2, 3, 4, 5]}
 _UNITS = "m in x", "m in y", "m in z", "rad in roll", "rad in pitch", "rad in yaw"
 _LONG_STEP_S = 1.0
+_UPRIGHT = 0.7  # The cosine of a tag's greatest lean. Beyond it, it faces the floor or hangs on its side.
 
 
 class Looks(NamedTuple):
@@ -28,11 +29,14 @@ class Looks(NamedTuple):
     tags: Ints
     points: Floats
     sigmas_m: Floats
+    axes: Floats
 
     @classmethod
     def of(cls, sightings: Sequence[Seen], sigmas_m: Sequence[Floats], stretch: int) -> "Looks":
-        columns = [(np.empty(0), np.empty(0, np.int64), np.empty((0, 3)), np.empty(0))] + [
-            (seen.rows[:, TIME], np.full(len(sigmas), seen.stream.tags[0]), seen.points, sigmas)
+        columns = [
+            (np.empty(0), np.empty(0, np.int64), np.empty((0, 3)), np.empty(0), np.empty((0, 3, 3)))
+        ] + [
+            (seen.rows[:, TIME], np.full(len(sigmas), seen.stream.tags[0]), seen.points, sigmas, seen.axes)
             for seen, sigmas in zip(sightings, sigmas_m, strict=True)
             if seen.stretch == stretch
         ]
@@ -41,6 +45,14 @@ class Looks(NamedTuple):
 
     def only(self, chosen: Bools | Ints) -> "Looks":
         return Looks._make(column[chosen] for column in self)
+
+    def poses_from(self, stands: Floats, dimension: int) -> dict[int, list[float]]:
+        """By place, for those that give a rotation and hang on a wall. In 2D any side may be up."""
+        heights = self.axes[:, 2]
+        is_hung = heights[:, 2] > _UPRIGHT if dimension == 3 else np.hypot(*heights[:, 1:].T) > _UPRIGHT
+        poses = in_plan(SPACE.pose_of(self.axes[is_hung], self.points[is_hung]), dimension)
+        seen = GROUPS[dimension].between(stands[is_hung], poses)
+        return dict(zip(np.flatnonzero(is_hung).tolist(), seen.tolist(), strict=True))
 
 
 class Measurer(msgspec.Struct):
@@ -64,7 +76,9 @@ class Measurer(msgspec.Struct):
         t = self._t(np.array(self.kept_s[-1:] or [self.began_s]))[0]
         return (each.measurement(self._next_seq(), t, self.dimension) for each in surveys)
 
-    def more(self, stretch: Stretch, looks: Looks, until_s: float = math.inf) -> Iterator[Measurement]:
+    def more(
+        self, stretch: Stretch, looks: Looks, sigma_rad: float | None, until_s: float = math.inf
+    ) -> Iterator[Measurement]:
         """Its new poses up to that time, and those of the sightings that are from any pose so far."""
         kept, ids = self._kept(stretch.path.times_s, until_s)
         times_s, poses = stretch.path.times_s[kept], in_plan(stretch.path.poses[kept], self.dimension)
@@ -75,6 +89,8 @@ class Measurer(msgspec.Struct):
         looks = looks.only(looks.times_s >= times_s[0])
         seen_from = ends_s.searchsorted(looks.times_s).clip(0, len(kept) - 1)
         points = group.to_local(poses[seen_from], looks.points[:, : self.dimension]).tolist()
+        wholes = looks.poses_from(poses[seen_from], self.dimension) if sigma_rad else {}
+        of_turns = [sigma_rad] * (group.dof - group.dim) if sigma_rad else []
         bounds = seen_from.searchsorted(np.arange(len(kept) + 1)).tolist()
         ts = self._t(times_s)
         for at in range(max(old, int(times_s.searchsorted(until_s, side="right")))):
@@ -97,9 +113,9 @@ class Measurer(msgspec.Struct):
                     t=t,
                     pose=ids[at],
                     landmark=int(looks.tags[n]),
-                    model="position",
-                    value=points[n],
-                    sigma=[float(looks.sigmas_m[n])] * self.dimension,
+                    model="pose" if n in wholes else "position",
+                    value=wholes.get(n, points[n]),
+                    sigma=[float(looks.sigmas_m[n])] * self.dimension + of_turns * (n in wholes),
                 )
 
     def _kept(self, times_s: Floats, until_s: float) -> tuple[Ints, list[int]]:

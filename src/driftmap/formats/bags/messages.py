@@ -15,7 +15,7 @@ from driftmap.model.errors import InputError
 
 _ODOMETRY, _TRANSFORMS = "nav_msgs/msg/Odometry", ("tf2_msgs/msg/TFMessage", "tf/msg/tfMessage")
 _LISTS, _IDS = ("detections", "markers", "transforms"), ("id", "marker_id", "fiducial_id")
-_NO_VARIANCES, _NO_TURN = (0.0,) * 6, (0.0, 0.0, 0.0, 1.0)
+_NO_VARIANCES, NO_TURN = (0.0,) * 6, (0.0, 0.0, 0.0, 1.0)
 
 # The columns of a row. The order is the message's place in the bag. The time is the stamp or the time of
 # logging, as the settings say. The variances are an odometry's speeds', or a detection's.
@@ -136,7 +136,7 @@ def _detections(topic: str, message: Any) -> Iterator[tuple[tuple[int, ...], Any
     """Each one's numbers, header, pose and variances. Detectors' types differ, but share field names."""
     if hasattr(message, "marker_ids"):
         for tag, pose in zip(message.marker_ids, message.poses, strict=True):
-            yield (int(tag),), message.header, (*_point(pose.position), *_NO_TURN, *_NO_VARIANCES)
+            yield (int(tag),), message.header, (*_pose(pose.position, pose.orientation), *_NO_VARIANCES)
         return
     items = next((getattr(message, name) for name in _LISTS if hasattr(message, name)), [message])
     for item in items:
@@ -145,6 +145,7 @@ def _detections(topic: str, message: Any) -> Iterator[tuple[tuple[int, ...], Any
         while inner := getattr(layers[-1], "pose", None) or getattr(layers[-1], "transform", None):
             layers.append(inner)
         point = getattr(layers[-1], "position", None) or getattr(layers[-1], "translation", None)
+        turn = getattr(layers[-1], "orientation", None) or getattr(layers[-1], "rotation", None)
         headers = [x.header for x in layers if hasattr(x, "header") and x.header.frame_id]
         if tags is None or point is None or not headers:
             raise InputError(
@@ -155,16 +156,12 @@ def _detections(topic: str, message: Any) -> Iterator[tuple[tuple[int, ...], Any
             (of_a_position(x.covariance) for x in layers if hasattr(x, "covariance")), _NO_VARIANCES
         )
         if len(tags):
-            yield tuple(sorted(map(int, tags))), headers[-1], (*_point(point), *_NO_TURN, *variances)
+            yield tuple(sorted(map(int, tags))), headers[-1], (*_pose(point, turn), *variances)
 
 
 def _frame(name: str) -> str:
     return name.lstrip("/")
 
 
-def _point(point: Any) -> Row:
-    return point.x, point.y, point.z
-
-
 def _pose(point: Any, turn: Any) -> Row:
-    return *_point(point), turn.x, turn.y, turn.z, turn.w
+    return point.x, point.y, point.z, *((turn.x, turn.y, turn.z, turn.w) if hasattr(turn, "w") else NO_TURN)

@@ -9,7 +9,18 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from driftmap.formats.bags.frames import Body
-from driftmap.formats.bags.messages import LOGGED, ORDER, POSE, POSITION, STAMP, TIME, VARIANCES, Row, Stream
+from driftmap.formats.bags.messages import (
+    LOGGED,
+    NO_TURN,
+    ORDER,
+    POSE,
+    POSITION,
+    STAMP,
+    TIME,
+    VARIANCES,
+    Row,
+    Stream,
+)
 from driftmap.formats.bags.odometry import Period, Stretch
 from driftmap.formats.bags.settings import SPACE, Note, Settings
 from driftmap.formats.bags.tracks import by_time
@@ -32,6 +43,7 @@ class Seen(NamedTuple):
     points: Floats
     from_base: Floats  # The same points, in the frame that the odometry moves.
     mounts: Floats  # The sensor's poses in that frame.
+    axes: Floats  # The tag's, as columns in the odometry's frame. See `_axes_of`.
 
     def only(self, looks: Bools) -> "Seen":
         return Seen(self.stream, self.stretch, *(column[looks] for column in self[2:]))
@@ -83,7 +95,7 @@ def sightings_of(
             else:
                 mount = body.pose(stream.parent, seen, period.among)
             from_base = SPACE.from_local(mount, seen[:, POSITION])
-            points = SPACE.from_local(path.at(times_s), from_base)
+            points = SPACE.from_local(bases := path.at(times_s), from_base)
             if not (is_known := np.isfinite(points).all(axis=1)).all():
                 note("detections are left out where a gap in the transforms hides the sensor's pose")
             if not is_known.any():
@@ -99,7 +111,25 @@ def sightings_of(
                     "a detection that repeats the last one digit for digit is no new picture, and is left out"
                 )
             if (is_kept := is_known & ~is_stale).any():
-                yield Seen(stream, number, seen, points, from_base, mount).only(is_kept)
+                sensors = SPACE.compose(bases, mount)
+                eyes = bases if stream.parent == body.odom else sensors
+                axes = _axes_of(stream, seen, sensors, eyes[:, :3] - points)
+                yield Seen(stream, number, seen, points, from_base, mount, axes).only(is_kept)
+
+
+def _axes_of(stream: Stream, rows: Floats, sensors: Floats, back: Floats) -> Floats:
+    """Out of the tag's face, to the right of one who faces it, and to its top. They are NaN if unknown.
+
+    Every detector has x to the right. Some have z out of the face and y up, and others the reverse of both.
+    """
+    poses = rows[:, POSE].copy()
+    is_given = (np.abs(np.linalg.norm(poses[:, 3:], axis=1) - 1) < 0.01) & (poses[:, 3:] != NO_TURN).any(
+        axis=1
+    )
+    poses[~is_given | (len(stream.tags) > 1)] = np.nan  # A bundle's axes are its maker's choice.
+    right, up, out = np.moveaxis(SPACE.rotation(SPACE.compose(sensors, poses)), -1, 0)
+    sign = np.sign(np.vecdot(out, back))[:, None]
+    return np.stack([sign * out, right, sign * up], axis=-1)
 
 
 def _sent_again(streams: Iterable[Floats], began_s: float) -> list[float]:

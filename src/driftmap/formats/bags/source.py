@@ -12,7 +12,7 @@ from driftmap.formats.bags.drive import Drive, drive_of
 from driftmap.formats.bags.measuring import Looks, Measurer, note_drift
 from driftmap.formats.bags.messages import contents_of
 from driftmap.formats.bags.settings import Note, Settings
-from driftmap.formats.bags.surveys import surveys_of
+from driftmap.formats.bags.surveys import surveys_of, with_rotations
 from driftmap.formats.text import Notes
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
@@ -30,6 +30,7 @@ class Bags:
         self.shared_channel = bool(radio.shared_channel)
         surveyed: dict[str, None] = {}
         self._surveys = surveys_of(self._settings, surveyed.setdefault)
+        self._settings = with_rotations(self._settings, self._surveys, surveyed.setdefault)
         for what in surveyed:
             notes.add(self._settings.surveys, what)
         drives = self._read(paths, notes)
@@ -87,7 +88,8 @@ class Bags:
         for number, stretch in enumerate(drive.stretches):
             measurer.begin(stretch.path.times_s[0], self._zeros_s[robot] - stretch.slow_s)
             yield from measurer.surveys(() if number else self._surveys)
-            yield from measurer.more(stretch, Looks.of(drive.sightings, self._sigmas_m[robot], number))
+            looks = Looks.of(drive.sightings, self._sigmas_m[robot], number)
+            yield from measurer.more(stretch, looks, self._settings.sigma_rad)
 
 
 @contextmanager

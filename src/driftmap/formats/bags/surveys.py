@@ -4,24 +4,49 @@ import csv
 import math
 import re
 import unicodedata
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
+
+from msgspec.structs import replace
+from scipy.spatial.transform import Rotation
 
 from driftmap.formats.bags.settings import Note, Settings, number_of
 from driftmap.formats.text import error_at, numbered_lines
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Survey
 
-USUAL_SIGMA_M = 0.01
+USUAL_SIGMA_M, USUAL_SIGMA_RAD = 0.01, 0.02
+_UPRIGHT_RAD, _DETECTED_RAD = (
+    0.1,
+    0.1,
+)  # The sigmas of a lean that isn't given, and of a detector's rotations.
 _TITLES = {
     "id": r"(tag|point|pt|landmark|marker)?(id|name|no|number)?",
     "x": r"x|e|east(ing)?",
     "y": r"y|n|north(ing)?",
     "z": r"z|h|height|elev(ation)?|rl",
     "sigma": r"sigma|sd|std(dev)?",
+    "yaw": r"yaw",
+    "facing": r"facing|faces",  # A column of azimuths is more likely of the way from the instrument.
+    "pitch": r"pitch",
+    "roll": r"roll",
+    "sigma_rad": r"(angle|yaw|facing)(sigma|sd)|(sigma|sd)(angle|yaw|facing)",
 }
-_UNIT = re.compile(r"(.*?)(?:\s*[(\[](.*)[)\]]|[_ ](m|mm|cm|ft))?")
+_UNIT = re.compile(r"(.*?)(?:\s*[(\[](.*)[)\]]|[_ ](m|mm|cm|ft|rad|deg|gon))?")
 _METRES = {"m": 1.0, "metres": 1.0, "meters": 1.0, "cm": 0.01, "mm": 0.001}
+_RADIANS = dict.fromkeys(("deg", "degrees", "°"), math.pi / 180) | {
+    "rad": 1.0,
+    "radians": 1.0,
+    "gon": math.pi / 200,
+}
+_ANGLES = {
+    "yaw": "rad",
+    "facing": "deg",
+    "pitch": "rad",
+    "roll": "rad",
+    "sigma_rad": "rad",
+}  # If it has no unit.
 _LARGEST_M, _UNMEASURED_M = 1e9, 1e6
 
 
@@ -31,12 +56,31 @@ class Surveyed(NamedTuple):
     y: float
     z: float | None
     sigma_m: float
+    turn: tuple[float, float | None, float | None] | None = None  # Yaw, pitch and roll.
+    sigma_rad: float = USUAL_SIGMA_RAD
 
     def measurement(self, seq: int, t: float, dimension: int) -> Survey:
         """In 3D, one with no height says nothing of it."""
         value = [self.x, self.y, self.z or 0.0][:dimension]
         sigma = [self.sigma_m, self.sigma_m, _UNMEASURED_M if self.z is None else self.sigma_m][:dimension]
-        return Survey(seq=seq, t=t, landmark=self.tag, value=value, sigma=sigma)
+        if not self.turn or (dimension == 3 and self.z is None):
+            return Survey(seq=seq, t=t, landmark=self.tag, value=value, sigma=sigma)
+        yaw, pitch, roll = self.turn
+        if dimension == 3:
+            value += Rotation.from_euler("ZYX", [yaw, pitch or 0.0, roll or 0.0]).as_quat().tolist()
+            sigma += [_UPRIGHT_RAD if each is None else self.sigma_rad for each in (roll, pitch)]
+        value += [yaw] * (dimension == 2)
+        return Survey(
+            seq=seq, t=t, landmark=self.tag, model="pose", value=value, sigma=[*sigma, self.sigma_rad]
+        )
+
+
+def with_rotations(settings: Settings, surveys: Sequence[Surveyed], note: Note) -> Settings:
+    """Sightings give rotations if any survey does."""
+    if settings.sigma_rad or not any(each.turn for each in surveys):
+        return settings
+    note(f"a detected rotation is taken to be good to {_DETECTED_RAD} rad; set sigma_rad if you know better")
+    return replace(settings, sigma_rad=_DETECTED_RAD)
 
 
 def surveys_of(settings: Settings, note: Note) -> list[Surveyed]:
@@ -49,17 +93,16 @@ def surveys_of(settings: Settings, note: Note) -> list[Surveyed]:
     found = {}
     for line, row in rows.items():
         try:
-            x, y, z, sigma_m = (
-                _number(row[name], mark) * units[name] if row.get(name) else None
-                for name in ("x", "y", "z", "sigma")
-            )
+            numbers = {name: _number(row[name], mark) * unit for name, unit in units.items() if row[name]}
+            x, y, z, sigma_m = map(numbers.get, ("x", "y", "z", "sigma"))
             if x is None or y is None or not row["id"]:
                 raise ValueError("a tag needs its id, x and y")
             if sigma_m is None:
                 note(f"a survey that gives no sigma is taken to be good to {USUAL_SIGMA_M} m")
             elif sigma_m < 1 / _LARGEST_M:
                 raise ValueError(f"its sigma must be above zero, not {row['sigma']}")
-            found[Surveyed(_tag(row["id"], settings, note), x, y, z, sigma_m or USUAL_SIGMA_M)] = line
+            place = Surveyed(_tag(row["id"], settings, note), x, y, z, sigma_m or USUAL_SIGMA_M)
+            found[_turned(place, numbers, note)] = line
         except ValueError as error:
             raise error_at(path, line, error) from None
     if not found:
@@ -67,8 +110,25 @@ def surveys_of(settings: Settings, note: Note) -> list[Surveyed]:
     return list(found)
 
 
+def _turned(place: Surveyed, numbers: dict[str, float], note: Note) -> Surveyed:
+    """With the way that the tag faces, if its line gives that."""
+    if wide := [name for name in _ANGLES if abs(numbers.get(name, 0.0)) > 2.01 * math.pi]:
+        raise ValueError(
+            f"its {wide[0]} is over a whole turn. If it is in degrees, put (deg) after the title"
+        )
+    if "yaw" in numbers and "facing" in numbers:
+        raise ValueError("it has both a yaw and a facing; give one")
+    if (yaw := math.pi / 2 - numbers["facing"] if "facing" in numbers else numbers.get("yaw")) is None:
+        return place
+    if "sigma_rad" not in numbers:
+        note(f"a direction that gives no sigma_rad is taken to be good to {USUAL_SIGMA_RAD} rad")
+    if (sigma_rad := numbers.get("sigma_rad", USUAL_SIGMA_RAD)) < 1 / _LARGEST_M:
+        raise ValueError("the sigma of its direction must be above zero")
+    return place._replace(turn=(yaw, numbers.get("pitch"), numbers.get("roll")), sigma_rad=sigma_rad)
+
+
 def _table_in(path: Path) -> tuple[dict[int, dict[str, str]], dict[str, float], str]:
-    """The known cells of each line below the titles, the metres in each column's unit, and the delimiter."""
+    """The known cells of each line below the titles, the size of each column's unit, and the delimiter."""
     lines = list(numbered_lines(path))
     for at, (line, text) in enumerate(lines):
         for delimiter in ",;\t":
@@ -102,7 +162,8 @@ def _column(title: str) -> tuple[str, str]:
     parts = _UNIT.fullmatch(title.lower()) or ["", "", "", ""]
     word = re.sub(r"[\W_]", "", parts[1])
     name = next((name for name, known in _TITLES.items() if word and re.fullmatch(known, word)), "")
-    return name, (parts[2] or parts[3] or "m").strip()
+    unit = (parts[2] or parts[3] or _ANGLES.get(name, "m")).strip()
+    return "sigma_rad" if name == "sigma" and unit in _RADIANS else name, unit
 
 
 def _columns(path: Path, line: int, titles: list[str]) -> tuple[dict[str, int], dict[str, float]]:
@@ -116,9 +177,10 @@ def _columns(path: Path, line: int, titles: list[str]) -> tuple[dict[str, int], 
         if found:
             places[name] = found[0]
         if found and name != "id":
-            if (unit := columns[found[0]][1]) not in _METRES:
-                raise error_at(path, line, f"{titles[found[0]]} is in {unit}; give it in metres")
-            units[name] = _METRES[unit]
+            known, usual = (_RADIANS, "degrees or radians") if name in _ANGLES else (_METRES, "metres")
+            if (unit := columns[found[0]][1]) not in known:
+                raise error_at(path, line, f"{titles[found[0]]} is in {unit}; give it in {usual}")
+            units[name] = known[unit]
     return places, units
 
 
@@ -141,7 +203,7 @@ def _number(text: str, mark: str) -> float:
     except ValueError:
         number = math.nan
     if not abs(number) <= _LARGEST_M:
-        raise ValueError(f"{text!r} is no number of metres")
+        raise ValueError(f"{text!r} is no number")
     return number
 
 

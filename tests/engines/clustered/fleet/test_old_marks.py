@@ -1,6 +1,7 @@
 """Earlier releases marked their logs otherwise, or not at all."""
 
 import pytest
+from msgspec.structs import replace
 
 from driftmap.engines.clustered.identity.checksums import Checksums
 from driftmap.engines.clustered.identity.marks import Marks
@@ -27,6 +28,13 @@ def test_a_log_with_supersedes_is_still_the_robots_own(fault, monkeypatch):
     table.give(0, log[200:])
     table.rest().assert_exact()
     assert not table.total("outcasts")
+
+
+def test_a_surveys_model_that_was_an_extra_field_is_in_no_checksum():
+    plain = Survey(seq=0, t=0.0, landmark=1, value=[1.0, 2.0], sigma=[0.01, 0.01])
+    logs = [plain], [replace(plain, model="TS16")], [replace(plain, model="pose")]
+    old, extra, whole = (Checksums(lambda *_, log=log: log, {}).at(0) for log in logs)
+    assert old == extra != whole
 
 
 def test_a_new_drive_on_a_backup_is_told_from_raw_path_that_has_no_marks_or_authors(monkeypatch):

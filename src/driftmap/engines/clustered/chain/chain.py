@@ -7,7 +7,7 @@ from typing import Self
 
 import numpy as np
 
-from driftmap.gaussian.readings import as_rows, noise_roots
+from driftmap.gaussian.readings import as_points, as_rows, noise_roots
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Odometry, Sighting, Tilt
@@ -118,6 +118,7 @@ class Chain:
 
     @classmethod
     def build(cls, group: Group, first: int, steps: Sequence[Odometry], seen: Sequence[Sighting]) -> "Chain":
+        seen = as_points(group, seen)
         sightings = Sightings(
             np.array([m.seq for m in seen], dtype=np.int64),
             as_rows([m.value for m in seen], group.dim),

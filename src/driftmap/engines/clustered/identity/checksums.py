@@ -25,7 +25,14 @@ def digit_of(m: Measurement) -> int:
 
 
 def _said(m: Measurement) -> bytes:
-    return msgspec.msgpack.encode(msgspec.structs.replace(m, t=0.0)).replace(_MINUS_ZERO, _ZERO)
+    return msgspec.msgpack.encode(_timeless(m)).replace(_MINUS_ZERO, _ZERO)
+
+
+def _timeless(m: Measurement) -> Measurement:
+    """Any other `model` of a survey is an extra field, and no release has counted those."""
+    if type(m) is Survey and m.model != "pose":
+        return msgspec.structs.replace(m, t=0.0, model=None)
+    return msgspec.structs.replace(m, t=0.0)
 
 
 class Checksums:
@@ -131,7 +138,7 @@ class Checksums:
 
     def _encoded(self, first: int, last: int, plain_until: int) -> bytes:
         """It leaves out the times, which no sum depends on, and `supersedes` up to that seq."""
-        some = [msgspec.structs.replace(m, t=0.0) for m in self._read_log(first, last)]
+        some = [*map(_timeless, self._read_log(first, last))]
         for m in (m for m in some[: max(plain_until + 1 - first, 0)] if isinstance(m, Survey)):
             m.supersedes = None
         return msgspec.msgpack.encode(some)

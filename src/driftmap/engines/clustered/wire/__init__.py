@@ -14,5 +14,5 @@ def statements(group: Group, record: Record, subject: Subject) -> list[Statement
         return pieces.statements(group, record.owner, record.first, record.last, record.body)
     if subject == Subject.CONDITIONAL:
         return conditionals.statements(group, record.owner, record.first, record.body)
-    assert subject == Subject.SINGLE
+    assert subject in (Subject.SINGLE, Subject.ROTATION)
     return singles.statements(group, record.owner, record.first, record.body)

@@ -13,9 +13,10 @@ from driftmap.engines.clustered.wire import bits, rounding
 from driftmap.engines.clustered.wire.copies import survey_of
 from driftmap.gaussian.calibration import Calibration
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind
-from driftmap.gaussian.readings import noise_roots
+from driftmap.gaussian.readings import as_points, noise_roots
 from driftmap.geometry import Group
 from driftmap.geometry.fixes import is_fix
+from driftmap.geometry.tag_poses import Rotation, split
 from driftmap.geometry.vertical import up_of
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.measurements import (
@@ -51,6 +52,8 @@ class Form(IntEnum):
     REJECTED = 12
     TILT = 13  # One that its owner has tested.
     DOUBTFUL_TILT = 14
+    POSE_SURVEY = 15
+    ROTATION = 16  # A sighting of a tag's pose, of which only the rotation counts.
 
     @staticmethod
     def of_sighting(polar: bool, trusted: bool) -> "Form":
@@ -61,6 +64,8 @@ _KINDS = {Form.STEP: Kind.PIECE, Form.TILT: Kind.PIECE} | dict.fromkeys(
     (Form.TRUSTED_CLOSURE, Form.TRUSTED_SIGHTING, Form.TRUSTED_POSITION), Kind.TRUSTED
 )
 _EMPTY, _TILTS = (Form.START, Form.REJECTED), (Form.TILT, Form.DOUBTFUL_TILT)
+SURVEYS = (Form.SURVEY, Form.POSE_SURVEY)
+_POSES = {*range(Form.SIGHTING), Form.POSE_SURVEY, Form.ROTATION}
 NAMES_A_PEER = (Form.CLOSURE, Form.TRUSTED_CLOSURE, Form.PEER_SIGHTING)
 
 
@@ -75,7 +80,7 @@ class Single(NamedTuple):
     rank: int = 0  # Of a survey.
 
     @classmethod
-    def of(cls, group: Group, m: Measurement) -> "Single":
+    def of(cls, group: Group, m: Measurement, is_rotation: bool = False) -> "Single":
         if isinstance(m, Start):
             return cls(Form.START, m.seq)
         match m:
@@ -87,14 +92,17 @@ class Single(NamedTuple):
                 address = Form.PRIOR, m.pose, 0, 0
             case PeerSighting():
                 address = Form.PEER_SIGHTING, m.pose, m.peer, m.peer_pose
+            case Sighting() if is_rotation:
+                address = Form.ROTATION, m.pose, 0, m.landmark
             case Sighting():
+                (m,) = as_points(group, [m])
                 address = Form.of_sighting(m.model != "position", m.trusted), m.pose, 0, m.landmark
             case Survey():
-                address = Form.SURVEY, 0, 0, m.landmark
+                address = SURVEYS[m.model == "pose"], 0, 0, m.landmark
             case Tilt():
                 address = Form.TILT, m.pose, 0, 0
         value: Floats = np.array(m.value, dtype=np.float64)
-        if address[0] < Form.SIGHTING:
+        if address[0] in _POSES:
             value = rounding.flat_pose(group, group.normalised(value))
         rank = m.rank if isinstance(m, Survey) else None
         return cls(address[0], m.seq, *address[1:], value, noise_roots([m], len(value))[0], rank or 0)
@@ -110,6 +118,13 @@ def draft_of(singles: Sequence[Single], taken_s: float) -> Draft:
     assert last - first + 1 == len(singles)
     body = bits.pack([int(taken_s * rounding.TICKS_PER_S)], *write(singles, first, 0))
     return Draft(Subject.SINGLE, first, last, body)
+
+
+def rotation_draft(group: Group, m: Sighting) -> Draft | None:
+    """None if the rotation is too loose to be of use."""
+    single = Single.of(group, m, is_rotation=True)
+    body = draft_of([single], 0.0).body
+    return Draft(Subject.ROTATION, m.seq, m.seq, body) if _split(group, single)[1].is_firm else None
 
 
 def of_draft(group: Group, draft: Draft) -> list[Single]:
@@ -144,7 +159,7 @@ def write(singles: Sequence[Single], seq: int, pose: int) -> list[list[int]]:
         seq = single.seq + 1
         if noise is None:
             continue
-        if single.form != Form.SURVEY:
+        if single.form not in SURVEYS:
             poses.append(single.pose - pose)
             pose = single.seen if single.form == Form.STEP else single.pose
         if single.form in NAMES_A_PEER:
@@ -178,7 +193,7 @@ def read(group: Group, columns: Sequence[Ints], seq: int, pose: int) -> list[Sin
         if form in _EMPTY:
             singles.append(Single(form, seq - 1))
             continue
-        if form != Form.SURVEY:
+        if form not in SURVEYS:
             at = pose = pose + next(poses)
         if form in NAMES_A_PEER:
             peer = next(others)
@@ -186,8 +201,8 @@ def read(group: Group, columns: Sequence[Ints], seq: int, pose: int) -> list[Sin
             seen = pose = at + next(poses) + 1
         elif form != Form.PRIOR:
             seen = next(others)
-        rank, seen = (-seen, next(others)) if seen < 0 and form == Form.SURVEY else (0, seen)
-        size = group.dof if form < Form.SIGHTING else 2 if form in _TILTS else group.dim
+        rank, seen = (-seen, next(others)) if seen < 0 and form in SURVEYS else (0, seen)
+        size = group.dof if form in _POSES else 2 if form in _TILTS else group.dim
         if code & 1:
             counts = (exponents, size), (diagonals, size), (rests, size * (size - 1) // 2)
             noises[form] = _restored(tuple(tuple([next(c) for _ in range(count)]) for c, count in counts))
@@ -205,11 +220,22 @@ def statement(
     if form in _EMPTY:
         cover = Cover(ranges, ranges[0, :1]) if form == Form.REJECTED else Cover(ranges, taken_s=taken_s)
         return Statement(None, cover)
-    anchor = MINE if form in (Form.PRIOR, Form.SURVEY) else (owner, pose)
+    anchor = MINE if form in (Form.PRIOR, *SURVEYS) else (owner, pose)
     other = peer if form in NAMES_A_PEER else owner, pose if form == Form.PRIOR else seen
     target, name = np.zeros(len(root)), (owner, int(Subject.SINGLE), seq, 0)
-    no_poses = np.empty((0, group.size))
-    if form < Form.SIGHTING:
+    no_poses, rotation = np.empty((0, group.size)), None
+    if form == Form.ROTATION:
+        factor = Factor(anchor, (), no_poses, (), np.empty((0, group.dim)), np.empty((0, 0)), _NOTHING)
+        name, needs = (owner, int(Subject.ROTATION), seq, 0), np.array([[owner, seq]])
+        return Statement(
+            Claim(name, Kind.DOUBTFUL, factor, rotation=_split(group, single)[1]), Cover(), needs
+        )
+    if form == Form.POSE_SURVEY:
+        of_point, rotation = _split(group, single)
+        factor = Factor(
+            anchor, (), no_poses, (seen,), value[None, : group.dim], of_point, target[: group.dim]
+        )
+    elif form < Form.SIGHTING:
         pose_values = rounding.pose_from_flat(group, value)[None]
         no_points, is_position = np.empty((0, group.dim)), form == Form.PRIOR and bool(is_fix(group, root))
         factor = Factor(anchor, (other,), pose_values, (), no_points, root, target, is_fix=is_position)
@@ -220,13 +246,20 @@ def statement(
         factor = Factor(anchor, (other,), no_poses, (), value[None], root, target, polar=True)
     else:
         factor = Factor(anchor, (), no_poses, (seen,), value[None], root, target, polar=form < Form.POSITION)
-    if form == Form.SURVEY:  # Named by content, so that every robot's copy of it is one claim.
+    if form in SURVEYS:  # Named by content, so that every robot's copy of it is one claim.
         content = value.tobytes() + root.tobytes() + rank.to_bytes(8 * bool(rank))
         digest = hashlib.blake2b(content, digest_size=7).digest()
         name = MINE[0], int(Subject.SINGLE), seen, int.from_bytes(digest)
     kind, calibration = _KINDS.get(Form(form), Kind.DOUBTFUL), calibration if form == Form.STEP else None
-    claim = Claim(name, kind, factor, odometry=form == Form.ODOMETRY, rank=rank, calibration=calibration)
+    is_step = form == Form.ODOMETRY
+    claim = Claim(name, kind, factor, odometry=is_step, rank=rank, rotation=rotation, calibration=calibration)
     return Statement(claim, Cover(ranges, ranges[0, :0], taken_s))
+
+
+def _split(group: Group, single: Single) -> tuple[Floats, Rotation]:
+    pose = rounding.pose_from_flat(group, single.value)
+    root, covariance = split(group, pose, single.root)
+    return root, Rotation(single.seen, pose, covariance)
 
 
 _Noise = tuple[tuple[int, ...], ...]

@@ -16,7 +16,7 @@ from driftmap.engines.clustered.chain.chain import Chain, Steps
 from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.sensors.screening.screening import as_positions
 from driftmap.gaussian.ragged import ints
-from driftmap.gaussian.readings import noise_roots
+from driftmap.gaussian.readings import as_points, noise_roots
 from driftmap.geometry import Group
 from driftmap.geometry.fixes import fix_residual, is_fix
 from driftmap.model.arrays import Floats, Ints
@@ -133,7 +133,9 @@ class Graph:
                 seqs, ends = ints(m.seq for m in some), self.ids.searchsorted([m.pose for m in some])
                 stated = group.normalised(np.array([m.value for m in some])), noise_roots(some, group.dof)
                 anchors.append(Rows(FIXES, model, seqs, np.full_like(ends, origin), ends, *stated))
-        if surveys := [m for m in drive if isinstance(m, Survey) and m.landmark in self.tags]:
+        if surveys := as_points(
+            group, [m for m in drive if isinstance(m, Survey) and m.landmark in self.tags]
+        ):
             seqs = ints(m.seq for m in surveys)
             ends = count + self.tags.searchsorted([m.landmark for m in surveys])
             stated = np.array([m.value for m in surveys]), noise_roots(surveys, dim)

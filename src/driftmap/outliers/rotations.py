@@ -1,0 +1,97 @@
+"""Places local frames by the rotations of the surveyed tags that they see.
+
+The map is found without rotations first, so a flipped one can neither bend it nor cost a position. Those of a
+frame that is still local then become priors, which are judged as any others are. A detector may give the same
+flip in every picture, so they all go if they have outvoted the position of a tag.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from driftmap.gaussian.factor import MINE, Claim, Factor, PoseKey
+from driftmap.gaussian.problem import Problem
+from driftmap.geometry import Group
+from driftmap.geometry.tag_poses import Rotation, prior_of
+from driftmap.outliers.inliers import IN
+from driftmap.outliers.selection import Selection
+from driftmap.outliers.superseding import Verdicts
+
+MOST_LOOKS = 16  # The newest, of one tag from one frame.
+
+Hinge = tuple[int, int]  # A local frame, and a tag that it shares with the mine's.
+
+
+def is_rotation(claim: Claim) -> bool:
+    """Of a sighting. A survey with a rotation is a claim about the position too."""
+    return claim.rotation is not None and claim.name[0] != MINE[0]
+
+
+def with_rotations(
+    problem: Problem, rotations: Collection[Claim], select: Callable[[Problem], Verdicts]
+) -> Verdicts:
+    """The problem lacks the claims that are `rotations`."""
+    plain, refuted = select(problem)
+    if not (surveys := _surveys(plain) if any(claim.rotation for claim in problem.claims) else {}):
+        return plain, refuted
+    hinges, offered = defaultdict[Hinge, list[Claim]](list), defaultdict[Hinge, list[Claim]](list)
+    for claim, frame, tags in _local(
+        plain, [x for x, state in plain.inliers.standing.items() if state == IN]
+    ):
+        for tag in surveys.keys() & tags:
+            hinges[frame, tag].append(claim)
+    for claim, frame, _ in _local(plain, sorted(rotations, key=lambda claim: claim.name)):
+        if claim.rotation and (hinge := (frame, claim.rotation.tag)) in hinges:
+            offered[hinge].append(claim)
+    looks = {claim: hinge for hinge, claims in offered.items() for claim in claims[-MOST_LOOKS:]}
+    noted = [(tag, claims, offered[frame, tag]) for (frame, tag), claims in hinges.items()]
+    priors, before = _priors(problem.group, looks, surveys), _troubled(plain, refuted)
+    while priors:
+        placed, out = select(Problem(problem.group, [*problem.claims, *priors]))
+        used = {x for x in priors if placed.inliers.standing.get(x) == IN}
+        lost = _troubled(placed, out) - before
+        frames = {frame for frame, tag in hinges if tag in lost}
+        if not (blamed := {x for x in used if looks[priors[x]][0] in frames}):
+            verdicts = {claim.name: claim.name in {x.name for x in used} for claim in looks}
+            return replace(placed, hinges=noted, rotations=verdicts), out
+        priors = {prior: claim for prior, claim in priors.items() if prior not in blamed}
+    return replace(plain, hinges=noted, rotations={claim.name: False for claim in looks}), refuted
+
+
+def _surveys(selection: Selection) -> dict[int, Rotation]:
+    """By tag that is in one place only."""
+    torn = selection.disputed.union(*selection.anonymous.values())
+    kept = (x.rotation for x, state in selection.inliers.standing.items() if x.rotation and state == IN)
+    firm = (each for each in kept if each.is_firm and each.tag not in torn)
+    return {each.tag: each for each in sorted(firm, key=Rotation.preference, reverse=True)}
+
+
+def _local(selection: Selection, claims: Sequence[Claim]) -> Iterator[tuple[Claim, int, tuple[int, ...]]]:
+    """Those that are measured from a pose in a local frame, each with that frame and its landmarks."""
+    nodes, frames = selection.inliers.keys.pose_node, selection.inliers.frames
+    for claim in claims:
+        if (factor := claim.factor) and (frame := int(frames[nodes.get(factor.anchor, 0)])) > 0:
+            yield claim, frame, factor.landmarks
+
+
+def _priors(
+    group: Group, looks: Mapping[Claim, Hinge], surveys: Mapping[int, Rotation]
+) -> dict[Claim, Claim]:
+    """The rotation behind each."""
+    sharing, priors = Counter(tag for _, tag in looks.values()), {}
+    for claim, (_, tag) in looks.items():
+        assert claim.factor and claim.rotation
+        value, root = prior_of(group, claim.rotation, surveys[tag], sharing[tag])
+        pose: PoseKey = claim.factor.anchor
+        factor = Factor(MINE, (pose,), value[None], (), np.empty((0, group.dim)), root, np.zeros(group.dof))
+        priors[Claim(claim.name, claim.kind, factor)] = claim
+    return priors
+
+
+def _troubled(selection: Selection, refuted: set[Claim]) -> set[int]:
+    """The tags that are in two places, or whose survey is out."""
+    out = refuted.union(x for x, state in selection.inliers.standing.items() if state != IN)
+    surveyed = (x.factor.landmarks for x in out if x.factor and x.factor.anchor == MINE)
+    return set(selection.disputed).union(*selection.anonymous.values(), *surveyed)
