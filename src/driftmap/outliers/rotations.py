@@ -13,13 +13,16 @@ import numpy as np
 
 from driftmap.gaussian.factor import MINE, Claim, Factor, PoseKey
 from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.ragged import ints
 from driftmap.geometry import Group
 from driftmap.geometry.tag_poses import Rotation, prior_of
+from driftmap.outliers.hypotheses.conflicts import Conflict, OtherAnswers
 from driftmap.outliers.inliers import IN
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.superseding import Verdicts
 
-MOST_LOOKS = 16  # The newest, of one tag from one frame.
+MOST_LOOKS = 24  # The newest, of one tag from one frame.
+_CLEAR_VOTE = 3  # To one. With less, there is a chance of some percent that the flipped ones have won.
 
 Hinge = tuple[int, int]  # A local frame, and a tag that it shares with the mine's.
 
@@ -55,6 +58,9 @@ def with_rotations(
         frames = {frame for frame, tag in hinges if tag in lost}
         if not (blamed := {x for x in used if looks[priors[x]][0] in frames}):
             verdicts = {claim.name: claim.name in {x.name for x in used} for claim in looks}
+            tags_in = Counter(frame for frame, _ in hinges)
+            for hinge in (hinge for hinge in offered if tags_in[hinge[0]] == 1):
+                placed = _with_vote(placed, {x for x in priors if looks[priors[x]] == hinge}, used)
             return replace(placed, hinges=noted, rotations=verdicts), out
         priors = {prior: claim for prior, claim in priors.items() if prior not in blamed}
     return replace(plain, hinges=noted, rotations={claim.name: False for claim in looks}), refuted
@@ -88,6 +94,18 @@ def _priors(
         factor = Factor(MINE, (pose,), value[None], (), np.empty((0, group.dim)), root, np.zeros(group.dof))
         priors[Claim(claim.name, claim.kind, factor)] = claim
     return priors
+
+
+def _with_vote(selection: Selection, priors: set[Claim], used: set[Claim]) -> Selection:
+    """Flips are no independent mistakes. So where nothing else decides, a narrow vote is a conflict."""
+    claims = selection.solution.problem.claims
+    sides = [ints(at for at, x in enumerate(claims) if x in side) for side in (priors & used, priors - used)]
+    is_listed = any(not priors.isdisjoint(each.rejected) for each in selection.conflicts)
+    if is_listed or not 0 < len(sides[0]) < _CLEAR_VOTE * len(sides[1]):
+        return selection
+    conflict = Conflict(*(tuple(claims[at] for at in side) for side in sides))
+    others = OtherAnswers(selection.solution, [(sides[0], sides[1])], []).joined(selection.others)
+    return replace(selection, conflicts=[*selection.conflicts, conflict], others=others)
 
 
 def _troubled(selection: Selection, refuted: set[Claim]) -> set[int]:

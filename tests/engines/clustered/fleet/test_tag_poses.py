@@ -99,15 +99,17 @@ def test_flips_are_rejected_and_their_positions_kept(dim):
     assert_placed(bay, table)
     used, flipped = rotations(table.rest())
     assert [log[seq].pose for seq in flipped] == [0, 3]
-    assert len(used) == 6
+    assert len(used) == 14
     assert not len(table.snapshot(0).evidence.rejected)
     table.assert_exact()
 
 
 @both
-def test_an_even_split_is_covered(dim):
+@pytest.mark.parametrize(("looks", "flipped"), [(2, 1), (16, 11)])
+def test_a_narrow_vote_is_covered(dim, looks, flipped):
     bay = Bay(dim, 3)
-    table = Table({0: renumbered([bay.survey(), *bay.log(2 / HZ, flips=lambda pose, _: not pose)])}).rest()
+    log = bay.log(looks / HZ, flips=lambda pose, _: pose < flipped)
+    table = Table({0: renumbered([bay.survey(), *log])}).rest()
     assert max(placed(bay, table)[:2]) < 8
     assert table.status(0).conflicts
 
@@ -151,7 +153,7 @@ def test_the_rotations_outlast_a_restart_and_a_lost_disk():
 def test_a_long_stand_floods_few_and_stays_placed():
     bay = Bay(2, 7)
     table = Table({0: renumbered([bay.survey(), *bay.log(200.0)]), 1: []}).rest()
-    assert len(flooded(table)) <= 13 + 200 / 30
+    assert len(flooded(table)) <= 22 + 200 / 30
     assert_placed(bay, table)
     table.assert_exact()
 

@@ -16,7 +16,7 @@ from driftmap.model.measurements import Sighting
 from driftmap.model.ranges import merged, numbers_in, ranges_of
 from driftmap.outliers.belief import Belief
 
-FIRST_LOOKS = 7  # Enough to outvote a few flips. After those the gaps double.
+FIRST_LOOKS = 16  # Enough to outvote a few flips. After those the gaps double.
 _FIRST_GAP_S, _LONGEST_GAP_S = 0.5, 30.0
 _SEARCHED = 4096  # The newest measurements of the path that names the tag.
 
