@@ -1,9 +1,11 @@
-# One tag places a vehicle: a design that is not built
+# One tag places a vehicle
 
-**The problem.** A detector gives a tag's whole pose, and a sighting may only give its position. So a vehicle needs two surveyed tags in the plane, and three in space, and one drove 44 m past surveyed tags before it knew its place.
-`"model":"pose"` is to let one tag do, with a flipped rotation rejected and the position kept. None of what follows has been run.
+**The problem.** A detector gives a tag's whole pose, and a sighting could only give its position. So a vehicle needed two surveyed tags in the plane, and three in space, and one drove 44 m past surveyed tags before it knew its place.
+`"model":"pose"` lets one tag do, with a flipped rotation rejected and the position kept. A fleet that measures no poses of tags must pay nothing for it.
 
 ## The options
+
+Only the last was built. The others lost on paper.
 
 | option | for | against |
 | --- | --- | --- |
@@ -11,30 +13,46 @@
 | a tag is two or three points, a little apart | no new kind of variable | their noise is one measurement's, so they are no independent sightings. Near tags are what the tests for twins and misread ids look for |
 | the owner turns a sighting and a survey into a prior | nothing new for the judge | every such prior repeats the survey's error, so it counts twice. It is stale when a survey is superseded, and can't be made before the survey has come |
 | a surveyed tag is a pin, with whole sightings as closures to it | no new factor, and no new rule for frames | the position of such a sighting must then stay out of its piece, or count twice. A flip rejects that position too |
-| **the rotation is a second claim, about the survey's axes** | positions go the way they do now, and a flip costs only its rotation | one new kind of factor, and of tie |
+| a variable for a surveyed tag's rotation, and a new rule for hinges | the survey's error is shared exactly. This was the first plan | a new kind of factor and of tie, in the solver's kernels, the judge and the audit. Many flipped looks could still outvote a true survey |
+| **each belief turns a look's rotation and the survey's into a prior** | no new factor, tie or kernel. Superseding and late surveys just work, since the prior is made afresh | the survey's error is shared by weights, which is exact only for equal looks. A belief that needs rotations solves twice |
 
 ## The choice
 
-**Split at the door.** Such a measurement is a position with its marginal noise, and a rotation given that position. Where the noise has no correlation between the two, as with `sigma`, the rotation stands alone.
-Where it has, the rotation's residual also takes the position's, times their gain. Everything that reads sightings and surveys today gets the position, through one function in `model`.
-The position's noise is stated in the tag's frame, so it is turned into the robot's by the measured rotation. A flip then turns that ellipse wrongly. So the position's noise should be the smallest ellipse that holds both the stated one and its mirror image about the line of sight.
+**Split.** A measurement is a position with its marginal noise, and a rotation. Everything that read sightings and surveys gets the position, so path is screened and summed as before.
+If the noise correlates the two, with a largest canonical correlation of ρ, both variances are multiplied by 1 + ρ. That is the least for which the two parts together are never surer than the whole.
 
-**Only a surveyed tag has axes.** A survey with a pose brings one more variable, the tag's rotation, which has no position. Rotations of other tags are stored and not used: two positions already tie two frames in the plane.
+**The prior** has the rotation that the look and the survey imply, and a sigma of 900 m on its position. That still ties a frame, and the tag's own position does the rest.
+With n looks at one tag, each takes n times the survey's variance. For equal looks from a standing vehicle that gives the exact σ²/n + σ²(survey), and otherwise it errs on the safe side.
 
-**Few rotations are used.** An owner floods a sighting's rotation as a single, on a pin, only while its path is in a local frame and it holds a pose survey of that tag. It takes three looks of a tag, a second apart, and at most twelve for each unbroken drive.
-So a placed vehicle floods nothing, and the bound is twelve singles and pins for each drive that starts without a prior. If the survey comes later, the owner takes its last looks of that tag from its log.
+**Positions first.** A flip is no independent mistake: a parked vehicle may get the same one in every look, and sixteen priors that agree beat one true survey of a second tag.
+So the map is found without rotations. Those of a frame that is then in the mine's are not used at all. In space, where two tags are not enough, rotations that have cost a survey or disputed a tag are thrown out, and the rest are tried.
+The price is a step in the error bars when the second tag comes, and that the means are not those of a solver which uses every rotation. The evidence lists the ones that count.
 
-**The evidence says which.** It gains `"rotations"`: rows of a robot and a `seq` whose rotation is in use. The audit uses a rotation only if it is listed, and faults a local frame if a listed or an unlisted one would have tied it.
+**Who floods what.** The owner's own solve shows which of its claims name a surveyed tag from a local frame. It reads those looks back from its log, so nothing new is kept, and the survey may come an hour later.
+Each rotation is a record that covers no `seq` and pins its pose. The first 16 looks go at once, and then the gaps double up to 30 s, since a parked vehicle's heading drifts if no look is recent.
+That is at most 22 records and two a minute, beside the four raw pieces a minute of such path. A placed vehicle floods none.
 
-**Flips.** Each rotation is a doubtful claim, which the judge tests as it does a closure. A flip is no independent mistake: a parked vehicle may get the same wrong one in every look. So one tag's rotations are one witness.
-If nothing else checks them, the frame is `"mine"`, `protection_m` is null, and the mirror image about the line of sight is a covered rival. Seen head-on, the two are near each other, and the cover is small. A second tag's position ends that.
-Without this cover, error bars can't hold over 50 seeds with flips.
+## Flips
 
-**Frames.** A hinge whose tag has a rotation in both frames is rigid. The robots need that in `structure/joining.py`, and the audit in `solving/ties.py`.
+`python -m benchmarks.one_tag --seeds 100..200` parks a vehicle 2 to 6 m from one tag for a second, at 20 Hz with 3 cm and 0.03 rad. Every trial ends in `"mine"`. The table has the share of 95% bounds that hold the position, and the median sigma.
 
-## The order of work
+| flipped looks | 7 looks at once, the judge's own vote: 2D | 3D | 16 at once, and a narrow vote is a conflict: 2D | 3D |
+| --- | --- | --- | --- | --- |
+| none | 97%, 4.9 cm | 97%, 7.2 cm | 98%, 3.9 cm | 97%, 5.7 cm |
+| 10% | 97%, 5.2 cm | 99%, 7.5 cm | 97%, 4.0 cm | 98%, 6.0 cm |
+| 30% | **85%**, 5.7 cm | **89%**, 8.6 cm | 98%, 1.5 m | 100%, 2.3 m |
 
-1. Admission, the log, and the split into a position. With that alone such logs are accepted, and give the answers that positions give.
-2. The audit's residual and tie, and the generator, with a share of flips.
-3. The single, its factor and the join. This is a new form of record, and so a stored format.
-4. The cover of the mirror image.
+I had guessed that the judge's vote would do. But it prices each false prior as a rare mistake, so five flips beat three true looks for good. With a rate of flips that is unknown, 12 against 4 is wrong one time in 40.
+So under three to one is a conflict. That ratio and the 16 were chosen after the first columns were seen, and the two changes were not measured apart.
+
+The first plan also covered the mirror image whenever no second tag checked it. That makes the error bars metres wide for every tag that is seen obliquely, even if no look has ever flipped, so one tag would place nothing.
+A detector that flips every look is therefore believed, as a lone false prior is, and `protection_m` is null.
+
+## Bags
+
+Detectors agree that z is the tag's normal and x is to its right, but not on whether z points in or out. A tag is only seen from the front, so the reader tells the sign from the line of sight, and needs no setting.
+A table's direction is titled `facing` or `yaw`. In a total station's file `azimuth` is the way from the instrument, and in a mine a `heading` is a tunnel, so those are ignored.
+
+## What it costs other fleets
+
+Two generated shifts without poses of tags, in 2D and 3D, give the same measurements, records, increments and letters as before, byte for byte. A solve makes two more passes over its claims, which look at one field.

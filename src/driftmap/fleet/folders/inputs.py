@@ -24,7 +24,7 @@ from driftmap.model.measurements import Measurement, Sighting, Survey
 from driftmap.model.source import Source
 from driftmap.robot.sqlite_disk import marked_in, read_log
 from driftmap.system.cores import core_count, in_parallel
-from driftmap.world import Shift
+from driftmap.world import Scenario, Shift
 
 MAX_COPY_BYTES = 1 << 30  # A larger input is named, not copied.
 _COMPARED = 100  # Measurements in a row.
@@ -175,7 +175,8 @@ def has_nearly_fed(source: Source, folder: RunFolder) -> bool:
 
 
 def _settings_in(scenario: bytes) -> bytes:
-    settings = msgspec.json.decode(scenario)
+    """With the defaults of those that have been added since it was written."""
+    settings = msgspec.to_builtins(msgspec.json.decode(scenario, type=Scenario))
     settings["mine"]["centre_lines"] = None  # Its path may differ.
     return msgspec.json.encode(settings)
 
