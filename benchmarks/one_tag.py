@@ -13,7 +13,7 @@ from tests.engines.clustered.fleet.tag_poses import Bay
 
 
 def trial(dim: int, seed: int, seconds: float, flips: float) -> list[float]:
-    """Whether it is placed, whether 95% bounds hold its position and its rotation, its error and its sigma."""
+    """Whether it is placed, whether 95% bounds hold its position and rotation, its error and its sigma."""
     bay, draw = Bay(dim, seed), np.random.default_rng(seed)
     table = Table({0: renumbered([bay.survey(), *bay.log(seconds, lambda *_: draw.random() < flips)])})
     table.run_until(seconds)

@@ -8,8 +8,9 @@ from driftmap import InputError, launch
 from driftmap.audit.auditor import Limits
 from driftmap.cli.display import Display
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.folders.inputs import has_fed
+from driftmap.fleet.folders.inputs import _compared_of, has_fed
 from driftmap.fleet.folders.manifest import kept_source
+from driftmap.formats import open_source
 from tests.fleet.days import work
 from tests.formats.bag_writer import Drive, write_bag
 
@@ -37,3 +38,10 @@ def test_answers_are_not_judged_by_other_noise_than_they_were_fed(tmp_path):
     folder = worked_by_0_5(tmp_path / "out", day, sigma_m="0.042")
     with pytest.raises(InputError, match=r"audit it with release 0\.5\.0"):
         launch.audit_again(folder.path, "", Limits(), Display())
+
+
+def test_a_scenario_that_lacks_a_newer_setting_is_not_generated_again_in_full():
+    shift = open_source("demo", robots=2)
+    older = json.loads(shift.scenario_json())
+    del older["tags"]["model"]
+    assert _compared_of(shift, json.dumps(older).encode()) is not None
