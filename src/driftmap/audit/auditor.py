@@ -16,7 +16,7 @@ from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, false_redirects, faults_of, lasts_of, redirected
 from driftmap.audit.observed import Answer, Filed, Logs, Paths, Repeat, Truths
-from driftmap.audit.rotations import with_rotations
+from driftmap.audit.rotations import overlooked, with_rotations
 from driftmap.audit.solving.calibration import Gaps, Loads, errors_of, loads_of
 from driftmap.audit.solving.normal import UnsolvableError
 from driftmap.audit.solving.problem import MINE, UNKNOWN, pooled, pose_named, used_of
@@ -200,11 +200,11 @@ class Auditor:
             if (solution := entry.solution) and solution.errors is None and any(x.is_wide for x in findings):
                 self.calibrate(evidence, solution)
                 findings = self._compare(list(map(whole, snapshots)), solution)
-        faults = faults_of(evidence, self.logs(lasts_of(evidence)), self._unlogged)
+        faults = faults_of(evidence, logs := self.logs(lasts_of(evidence)), self._unlogged)
         redirecting = self.logs(dict(sorted(evidence.redirected[:, :2].tolist())))
         faults += false_redirects(evidence, redirecting, self._renamed)
-        for finding in findings:
-            finding.faults[:0] = faults
+        for snapshot, finding in zip(snapshots, findings, strict=True):
+            finding.faults[:0] = faults + overlooked(snapshot, logs, self._read)
         return findings
 
     def _examine_plainly(self, snapshots: Sequence[Snapshot], entry: _Solved) -> list[Finding]:

@@ -12,9 +12,10 @@ from driftmap.audit.solving.problem import pooled, used_of
 from driftmap.audit.tables import MINE_POSE, Kind, Log, Table, split_poses
 from driftmap.geometry import GROUPS
 from driftmap.geometry.tag_poses import Rotation, prior_of
+from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Ints
-from driftmap.model.beliefs import Evidence
-from driftmap.model.measurements import Sighting, Survey
+from driftmap.model.beliefs import MINE_FRAME, Evidence
+from driftmap.model.measurements import OfTag, Sighting, Survey
 
 
 def with_rotations(logs: Mapping[int, Log], evidence: Evidence, read: Logs) -> dict[int, Log]:
@@ -25,7 +26,7 @@ def with_rotations(logs: Mapping[int, Log], evidence: Evidence, read: Logs) -> d
     surveyed, sharing = _surveyed(logs, evidence, read), Counter(x.tag for _, x in seen.values())
     for robot, seq, is_used in evidence.rotations.tolist():
         m, rotation = seen.get((robot, seq), (None, None))
-        if is_used and robot in logs and isinstance(m, Sighting) and rotation and m.landmark in surveyed:
+        if is_used and robot in logs and m and rotation and m.landmark in surveyed:
             log, ids = found[robot], np.array([[robot, seq, MINE_POSE, robot, m.pose, 0]]).T
             value, root = prior_of(GROUPS[log.dim], rotation, surveyed[m.landmark], sharing[m.landmark])
             row = Table(
@@ -36,6 +37,25 @@ def with_rotations(logs: Mapping[int, Log], evidence: Evidence, read: Logs) -> d
     return found
 
 
+def overlooked(snapshot: Snapshot, logs: Mapping[int, Log], read: Logs) -> list[str]:
+    """A fault, if the answer leaves its robot in a local frame that the robot's own sightings would place."""
+    robot, evidence, poses = snapshot.robot, snapshot.evidence, snapshot.poses
+    local = poses.ids[np.array(poses.frames) != MINE_FRAME] if len(poses.ids) else poses.ids
+    if not len(local) or robot not in logs or robot in evidence.rotations[:, 0]:
+        return []
+    if not (seen := used_of(logs[robot], evidence).get(Kind.POSITION_SIGHTING)):
+        return []
+    placing = _surveyed(logs, evidence, read).keys() - {
+        *snapshot.landmarks.disputed,
+        *evidence.anonymous[:, 3],
+    }
+    seen = seen.where(np.isin(seen.pose, local) & np.isin(seen.target, [*placing]))
+    found = _rotations(read, np.column_stack([seen.robot, seen.seq]), Sighting).values()
+    return [
+        f"leaves pose {m.pose} in a local frame, though tag {x.tag} places it" for m, x in found if x.is_firm
+    ][:1]
+
+
 def _surveyed(logs: Mapping[int, Log], evidence: Evidence, read: Logs) -> dict[int, Rotation]:
     """By tag."""
     surveys = pooled([used_of(log.outline(), evidence) for log in logs.values()]).get(Kind.SURVEY)
@@ -44,9 +64,7 @@ def _surveyed(logs: Mapping[int, Log], evidence: Evidence, read: Logs) -> dict[i
     return {each.tag: each for each in sorted(firm, key=Rotation.preference, reverse=True)}
 
 
-def _rotations(
-    read: Logs, names: Ints, kind: type[Sighting | Survey]
-) -> dict[tuple[int, int], tuple[Sighting | Survey, Rotation]]:
+def _rotations(read: Logs, names: Ints, kind: type[OfTag]) -> dict[tuple[int, int], tuple[OfTag, Rotation]]:
     """By robot and seq, of those measurements that are of that kind and give a tag's pose."""
     found = {}
     for robot in np.unique(names[:, 0]).tolist():

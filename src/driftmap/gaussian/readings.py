@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from itertools import chain as flattened
-from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,9 +10,7 @@ from driftmap.gaussian import regular
 from driftmap.geometry import Group
 from driftmap.geometry.tag_poses import split
 from driftmap.model.arrays import Floats
-from driftmap.model.measurements import Noisy, Sighting, Survey
-
-OfTag = TypeVar("OfTag", Sighting, Survey)
+from driftmap.model.measurements import Noisy, OfTag
 
 
 def as_points(group: Group, measurements: Sequence[OfTag]) -> Sequence[OfTag]:

@@ -121,6 +121,7 @@ class Tilt(Noisy, tag="tilt", kw_only=True):
 
 
 Measurement = Start | PosePrior | Odometry | Sighting | Closure | PeerSighting | Survey | Tilt
+OfTag = TypeVar("OfTag", Sighting, Survey)
 
 
 def has_pose(measurement: Measurement) -> bool:

@@ -188,3 +188,11 @@ def test_path_with_poses_is_summed_as_that_with_positions_is(dim):
     assert table.total("sums")
     assert table.total("raw_records") == Table(points).rest().total("raw_records")
     table.assert_exact(0.01, 0.001)
+
+
+def test_the_audit_faults_an_answer_that_overlooks_a_rotation():
+    bay = Bay(2, 9)
+    survey, log = bay.survey(), bay.log(1.0)
+    answer = Table({0: renumbered([*as_points(bay.group, [survey]), *log])}).rest().snapshot(0)
+    faults = Auditor({0: renumbered([survey, *log])}.get).examine(answer).faults
+    assert faults == ["leaves pose 0 in a local frame, though tag 0 places it"]
