@@ -1,8 +1,13 @@
 """What a settling robot has worked out once, it doesn't work out again."""
 
+from io import BytesIO
+from types import SimpleNamespace
+
 import numpy as np
 
+from driftmap.engines.clustered.answers import placing
 from driftmap.engines.clustered.belief.believing import Believer
+from driftmap.engines.clustered.closures.forces import SolvedBlocks
 from driftmap.engines.clustered.evidence import evidence
 from driftmap.engines.clustered.sensors import calibrating
 from driftmap.model.messages import Reach
@@ -52,6 +57,28 @@ def test_the_calibration_of_an_early_stretch_is_not_fitted_again(monkeypatch):
     first, fits = along_the_path(), calls_of(monkeypatch, calibrating, "_shown_between")
     np.testing.assert_equal(along_the_path(), first)
     assert len(path.store.calibrations) < len(first) and not fits
+
+
+def test_nor_after_a_restart_for_poses_that_the_map_has_bent(monkeypatch):
+    monkeypatch.setattr(calibrating, "_REACH", 1)
+    monkeypatch.setattr(calibrating, "_SPANS", 1)
+    monkeypatch.setattr(placing, "_MOST_MOVE_M", 0.0)
+    table = Table({0: renumbered([prior_at(0, 2), *drive(2, 2400)])}).rest()
+    before = table.snapshot(0).poses
+    table.reboot(0)
+    fits = calls_of(monkeypatch, calibrating, "_shown_between")
+    np.testing.assert_allclose(table.rest().snapshot(0).poses.covariances, before.covariances, atol=1e-12)
+    assert all(first >= 1600 for _, first, *_ in fits)
+
+
+def test_a_closure_that_leaves_costs_only_the_forces_that_it_bore_on():
+    solved = SolvedBlocks(BytesIO)
+    solved.rely_on(np.array([7, 8]), SimpleNamespace(setbacks=lambda _: 0))
+    for block, bearing in enumerate([[[7, 1], [8, 2]], [[7, 2]], np.empty((0, 2), int), [[8, 1], [7, 2]]]):
+        solved.keep(block, *np.empty((3, 0)), np.array(bearing))
+        solved.blocks[block] = None
+    solved.check(SimpleNamespace(setbacks=lambda _: 1, includes=lambda x, seqs: (x != 7) | (seqs != 2)))
+    assert [*solved.blocks] == [0, 2]
 
 
 def test_a_conflict_does_not_have_one_solutions_calibration_estimated_twice(monkeypatch):

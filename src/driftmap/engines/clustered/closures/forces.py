@@ -18,6 +18,7 @@ from driftmap.engines.clustered.closures.ends import (
 )
 from driftmap.engines.clustered.contract import Believed, Springs, Standing
 from driftmap.gaussian import regular
+from driftmap.gaussian.ragged import batches
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Evidence
@@ -119,7 +120,7 @@ class Solved(NamedTuple):
 
 
 class SolvedBlocks:
-    """A cache by block. It is emptied when a closure that bore on any of them leaves the evidence."""
+    """A cache by block. One is dropped when a closure that bore on it leaves the evidence."""
 
     def __init__(self, open_scratch: Callable[[], BinaryIO]) -> None:
         self.blocks: dict[int, Solved] = {}
@@ -146,10 +147,13 @@ class SolvedBlocks:
         if now == self._setbacks:
             return
         doubted, self._setbacks = [owner for owner in now if now[owner] != self._setbacks[owner]], now
-        bearing = np.frombuffer(b"".join(map(self._bearing.get, self.blocks)), np.int64).reshape(-1, 2)
-        bearing = bearing[np.isin(bearing[:, 0], doubted)]
-        if not all(believed.includes(owner, bearing[bearing[:, 0] == owner, 1]).all() for owner in doubted):
-            self.blocks, self._setbacks = {}, {}
+        lists = [*map(self._bearing.get, self.blocks)]
+        owners, seqs = np.frombuffer(b"".join(lists), np.int64).reshape(-1, 2).T
+        blocks = np.repeat([*self.blocks], [len(each) // (2 * seqs.itemsize) for each in lists])
+        rows = np.flatnonzero(np.isin(owners, doubted))
+        for own in (rows[some] for some in batches(owners[rows])):
+            for block in blocks[own[~believed.includes(int(owners[own[0]]), seqs[own])]].tolist():
+                self.blocks.pop(block, None)
 
 
 class EndForces:

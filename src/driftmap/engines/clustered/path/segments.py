@@ -20,6 +20,7 @@ from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.sensors.calibrating import calibration_at
+from driftmap.gaussian.calibration import Calibration
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -32,6 +33,9 @@ class Segment(NamedTuple):
     head: bytes
     rows: bytes  # One for each pose that was asked for.
     ups: int = 0  # With tilts, its points and gains end with the direction up.
+    calibration: list[float] | None = (
+        None  # That which it covers: see `Segments.covering`. Old notes lack it.
+    )
 
     def shape(self, group: Group) -> tuple[Group, int, int, int]:
         return group, self.pins, self.landmarks, self.ups
@@ -102,6 +106,7 @@ class Linear(NamedTuple):
     means: Floats
     gains: Floats
     spreads: Floats
+    calibration: list[float] | None = None  # As a `Segment`'s.
 
     @classmethod
     def of(cls, window: Window) -> "Linear":
@@ -125,7 +130,7 @@ class Linear(NamedTuple):
         rows["id"], rows["mean"] = window.poses[places], self.means[places]
         rows["shift"] = self.response(places).shifts(forces)
         rows["spread"], rows["gains"] = self.spreads[places], self.gains[places]
-        return Segment(*shape[1:3], head.tobytes(), rows.tobytes(), shape[3])
+        return Segment(*shape[1:3], head.tobytes(), rows.tobytes(), shape[3], self.calibration)
 
 
 @dataclass(frozen=True, eq=False)
@@ -151,10 +156,20 @@ class Segments:
             (first + np.flatnonzero(starts)).tolist(), (first + np.flatnonzero(stops)).tolist(), strict=True
         )
 
-    def covering(self, linear: Linear, number: int) -> Linear:
-        """With spreads that cover what the calibration at that pose does to each, given the variables."""
-        known = calibration_at(self.store, self.issued, number)
-        return linear._replace(spreads=covering_spreads(linear.window, known))
+    def covering(self, linear: Linear, number: int, numbers: list[float] | None = None) -> Linear:
+        """With spreads that cover what the calibration at that pose does to each, given the variables.
+
+        A segment from there has its `numbers`, and a sound one has none. They cost twenty fits to find.
+        """
+        if numbers is None:
+            known = calibration_at(self.store, self.issued, number)
+            numbers = np.r_[known.variance, known.share, known.lasting, known.errors].tolist()
+            numbers = [] if known.is_sound else numbers
+        if numbers:
+            variance, share, lasting, *errors = numbers
+            known = Calibration(np.array(errors), 1.0, variance, share, lasting=int(lasting))
+            linear = linear._replace(spreads=covering_spreads(linear.window, known))
+        return linear._replace(calibration=numbers)
 
     def window(self, first: int, last: int) -> tuple[int, Window]:
         """Around a segment, and the number of its first pose."""
