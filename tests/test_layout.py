@@ -25,6 +25,15 @@ def test_the_page_lists_every_package():
     }
 
 
+def test_the_reading_path_names_what_exists():
+    page = (ROOT / "docs" / "contributing.md").read_text(encoding="utf-8")
+    stops = re.findall(r"`([\w/]+\.py)`: ((?:`\w+`(?:, )?)+)", page)
+    assert len(stops) > 15
+    for file, names in stops:
+        text = (PACKAGE / file.replace("C/", "engines/clustered/")).read_text(encoding="utf-8")
+        assert set(re.findall(r"\w+", names)) <= set(re.findall(r"(?:def|class) (\w+)", text)), file
+
+
 def test_each_imports_only_from_those_above_it():
     upwards = {entry: imported_by(entry) & set(NAMES[place + 1 :]) for place, entry in enumerate(ORDER)}
     assert not any(upwards.values()), upwards
