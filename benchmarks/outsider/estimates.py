@@ -1,0 +1,103 @@
+"""The positions that answers give, and the batch solutions beside which they are set."""
+
+import json
+import multiprocessing
+import os
+from collections import defaultdict
+from typing import NamedTuple
+
+import numpy as np
+
+from benchmarks.outsider import rotations
+from benchmarks.outsider.batch import TAG, Batch
+from benchmarks.outsider.mine import MISREAD_BY
+from benchmarks.outsider.record import name_of, query_of
+
+ANSWERS = "snapshot", "pose", "nearby", "relative", "joint", "robots", "poses"
+_NAMELESS = 10**9
+
+
+class Estimate(NamedTuple):
+    key: tuple[int, int]
+    origin: tuple[int, int] | None  # The pose in whose frame it is. Otherwise that is the mine's.
+    mean: list[float]
+    covariance: np.ndarray
+
+
+def estimates_in(record, call):
+    """Those in local frames are left out."""
+    body, name, robot = call["body"], name_of(call), call["robot"]
+
+    def listed(items, owner, origin=None):
+        for item in (item for item in items if origin or item["frame"] == "mine"):
+            key = item.get("robot") if owner is None else owner, item["id"]
+            yield Estimate(key, origin, item["mean"], np.array(item["covariance"]))
+
+    if name == "snapshot":
+        yield from listed(body["landmarks"], TAG)
+        yield from listed(body["poses"], robot)
+    elif name == "pose":
+        yield from listed([body], robot)
+    elif name == "poses":
+        yield from listed(body["poses"], int(query_of(call)["robot"]))
+    elif name == "robots":
+        yield from listed(body["robots"], None)
+    elif name == "nearby":
+        yield from listed(body["landmarks"], TAG, (robot, body["origin"]))
+    elif name == "relative":
+        tag, pose = int(query_of(call)["to"].partition(":")[2]), int(body["frame"].rpartition(":")[2])
+        yield from listed([body | {"id": tag}], TAG, (robot, pose))
+
+
+def keys_of_joint(call):
+    body = call["body"]
+    return [*((TAG, x) for x in body["landmark_ids"]), *((call["robot"], x) for x in body["pose_ids"])]
+
+
+def truth_of(record, estimate):
+    place = record.truth(estimate.key)
+    return rotations.between(record.truth(estimate.origin), place)[0] if estimate.origin else place[0]
+
+
+def snapshot_in(probe):
+    return next((x for x in probe if name_of(x) == "snapshot" and x["status"] == 200), None)
+
+
+def evidence_key(snapshot):
+    return json.dumps(snapshot["body"]["evidence"], sort_keys=True)
+
+
+def _solve(job):
+    record, evidence, wanted = _record, json.loads(job[0]), job[1]
+    rejected, nameless, used, surveys = record.rejected(evidence), record.nameless(evidence), [], set()
+    guesses = {}
+    for robot, is_in in record.included(evidence).items():
+        for m in (record.logs[robot][seq] for seq in np.flatnonzero(is_in)):
+            if (track := nameless.get((robot, m["seq"]))) is not None:
+                guesses[TAG, _NAMELESS + track] = record.truth(
+                    (TAG, (m["landmark"] - MISREAD_BY) % len(record.tags))
+                )
+                used.append((robot, m | {"landmark": _NAMELESS + track}))
+            elif (robot, m["seq"]) not in rejected and (survey := str(m.get("value"))) not in surveys:
+                surveys |= {survey} if m["kind"] == "survey" else set()
+                used.append((robot, m))
+    if not any(m["kind"] != "start" for _, m in used):
+        return None
+    return Batch(used, lambda key: guesses.get(key) or record.truth(key), wanted)
+
+
+def batches_for(record):
+    """One for each probe's evidence, with the covariances of its quick answers and a part of its snapshot."""
+    global _record
+    _record, wanted = record, defaultdict(set)
+    for probe in record.probes:
+        if snapshot := snapshot_in(probe):
+            keys = wanted[evidence_key(snapshot)]
+            for call in (call for call in probe if call["status"] == 200 and name_of(call) in ANSWERS):
+                found = list(estimates_in(record, call))
+                if call is snapshot:
+                    found = found[-1:] + found[call["robot"] % 15 :: 15 if "rest" in call else 30]
+                    found = [x for x in found if x.key[0] == TAG] + [x for x in found if x.key[0] != TAG][:2]
+                keys.update(key for x in found for key in (x.key, x.origin) if key)
+    with multiprocessing.get_context("fork").Pool(min(len(os.sched_getaffinity(0)), 8)) as pool:
+        return dict(zip(wanted, pool.map(_solve, wanted.items(), chunksize=1), strict=True))
