@@ -1,4 +1,4 @@
-"""A sealed sum joins the sum of its place, but not while a robot may hold only its records."""
+"""A sealed sum joins the sum of its place, but an earlier life's not while a robot may hold its records."""
 
 import pytest
 from msgspec.structs import replace
@@ -39,10 +39,19 @@ def test_it_joins_its_place():
     assert not sealed(table)
 
 
-def test_but_not_while_a_robot_is_away_with_its_records():
+def test_even_while_a_robot_is_away_with_its_records_which_loses_nothing_by_that():
+    """A large fleet always has a robot away."""
     table = restarted_beside_one_peer()
     table.isolate(2)
-    table.run_until(220.0)
+    table.run_until(300.0)
+    assert not sealed(table)
+    assert_nothing_is_lost(list(moments(table, 2, 0, seed=1)))
+
+
+def test_but_an_earlier_lifes_does_not():
+    table = restarted_beside_one_peer()
+    table.isolate(2)
+    table.run_until(170.0)
     assert sealed(table)
     table.reboot(0)
     table.run_until(400.0)

@@ -1,9 +1,12 @@
 """When a robot's sealed sums may join their places, so that they don't pile up through the shift.
 
-A sum whose evidence was raw once is sealed for those who hold its records: a belief can do without a sealed
-sum until the conditionals have come too. So the seal can go once every robot that may hold those records has
-had the sum. One has, if it stayed in reach for a whole round after that was made. One that has been neither
-in reach nor heard of since before that path was driven can't hold them, so the dead delay nothing for long.
+This life seals only what is in doubt, so its seals go with the doubt: a start among those who have vouched
+for the disk would have sealed nothing. See journal/old-ground.md.
+
+An earlier life's sum may have path that was raw once. It is sealed for those who hold its records: a belief
+can do without it until the conditionals have come too. So that seal can go once every robot that may hold
+them has had the sum. One has, if it stayed in reach for a whole round after that was made. One that has been
+neither in reach nor heard of since before that path was driven can't hold them.
 """
 
 from collections.abc import Mapping, Set
@@ -27,7 +30,7 @@ class Unsealing:
         self._holders: dict[tuple[int, int], set[int]] = {}  # By the name and version of a sealed sum.
         self._known: Set[int] = frozenset()
         self._stayed: set[int] = set()  # In reach for all of this round.
-        self._ends_s = -inf
+        self._ends_s, self._life = -inf, (holdings.robot, -1)
 
     def step(self, membership: Membership, speakers: Set[int], now_s: float) -> dict[bytes, bytes | None]:
         """Word has come from the `speakers` since the last step. Returns notes."""
@@ -38,7 +41,7 @@ class Unsealing:
             own = ((x.name, x.version) for x in sealed if x.custodian[0] == holdings.robot)
             self._holders = {key: had[key] | self._stayed if key in had else set() for key in own}
             self._stayed, self._ends_s = set(membership.hops), now_s + ROUND_S
-        self._known = membership.lives.keys()
+        self._known, self._life = membership.lives.keys(), membership.own
         if (silent := self._known - membership.hops.keys() - speakers) == before.keys():
             return {}
         self._silent = {robot: before.get(robot, holdings.logged) for robot in sorted(silent)}
@@ -51,7 +54,7 @@ class Unsealing:
             held = holdings.sums.get(name)
             if held and held.version == version and not (name in growing or any(held.lifted)):
                 first = min(held.account(side).ranges[0, 1] for side in SIDES if held.sizes[side])
-                rest = self._known - holders
+                rest = set() if held.custodian == self._life else self._known - holders
                 if first > backlog and all(self._silent.get(robot, first) < first for robot in rest):
                     ripe[name] = held
         # A place's boundary is believed whole, so it must not come to need a sum that may have to wait.
