@@ -31,4 +31,4 @@ If the tags are in the same places, which is what is tested, that is the right p
 
 **Not done.** The long shift was not run again, so the gain in records is inferred. Closures that are too strong for a term made another 180 records, and fall by half each hour.
 
-**Tests.** `test_false_clashes.py` has the two tables, and `test_nor_do_two_tags_that_leave_together` is marked as an open bug.
+**Tests.** `test_false_clashes.py` has the two tables. The first and third rows have [since been mended](old-ground.md#pieces-that-fail-by-where-they-were-cut).

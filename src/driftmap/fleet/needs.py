@@ -10,11 +10,13 @@ import psutil
 from driftmap.fleet.local.machine import Assignment
 from driftmap.model.source import vehicles_of
 from driftmap.system.cores import core_count
+from driftmap.system.shelf import MOST_CACHED_BYTES
 
 # In bytes, from `underfold` with 12 to 400 robots. See journal/steered-clock.md.
 HARNESS_MEMORY = 400e6
 ROBOT_MEMORY, ROBOT_MEMORY_PER_PEER, ROBOT_MEMORY_PER_MEASUREMENT = 45e6, 0.2e6, 40
 ROBOT_DISK, ROBOT_DISK_PER_PEER, DISK_PER_MEASUREMENT = 8e6, 0.05e6, 160  # With scratch files and answers.
+CACHES_PER_MEASUREMENT = 42, 26  # Of that disk: the two that are bounded.
 DESK_MEMORY_PER_MEASUREMENT, REPORTER_MEMORY_PER_MEASUREMENT = 1200, 18  # Of one log, and of all.
 _AUDIT_SHARE = 0.85  # Of the free memory.
 _SAMPLED_ROBOTS, _SAMPLED_MEASUREMENTS = 3, 2000
@@ -32,11 +34,12 @@ def needs_of(job: Assignment) -> Needs:
     own, fleet, log = len(job.layout.robots_on[job.index]), len(job.source.robots), _log_length(job)
     audit = DESK_MEMORY_PER_MEASUREMENT * log * desk_count(job, job.index == 0)
     audit += REPORTER_MEMORY_PER_MEASUREMENT * log * fleet * (job.index == 0)
+    spared = sum(max(size * log - MOST_CACHED_BYTES, 0.0) for size in CACHES_PER_MEASUREMENT)
     return Needs(
         HARNESS_MEMORY
         + own * (ROBOT_MEMORY + ROBOT_MEMORY_PER_PEER * fleet + ROBOT_MEMORY_PER_MEASUREMENT * log),
         0.0 if job.plan.settle_s is None else HARNESS_MEMORY + audit,
-        own * (ROBOT_DISK + ROBOT_DISK_PER_PEER * fleet + DISK_PER_MEASUREMENT * log),
+        own * (ROBOT_DISK + ROBOT_DISK_PER_PEER * fleet + DISK_PER_MEASUREMENT * log - spared),
     )
 
 
