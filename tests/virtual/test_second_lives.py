@@ -121,3 +121,7 @@ def test_a_small_protection_in_a_nearby_query_is_not_overstated(seed):
 )
 def test_a_protection_level_allows_for_closures_that_are_forces(seed):
     require_no_violation(case_for(seed))
+
+
+def test_a_replaced_term_stays_while_the_next_of_its_life_waits_for_a_receipt():
+    require_no_violation(second_lives(540115))

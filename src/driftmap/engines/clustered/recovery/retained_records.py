@@ -278,6 +278,10 @@ class RetainedRecords:
         taken.update(
             x for x in retained_records if x.shape and x.owner in waiting and not found.coverage.meets(x.rows)
         )
+        # A term that another life's sum cuts into waits for a receipt, and then needs the terms before it.
+        cut = (x for owner in held for x in raw.terms.get(owner, ()) if found.coverage.meets(x.rows))
+        torn = {x.owner for x in cut if not found.coverage.has_all(x.rows)}
+        taken.update(x for x in retained_records if x.shape and x.owner in torn)
         resting = {owner for owner in held if self._bears_a_closure(owner, retained_records, found.coverage)}
         taken.update(x for x in retained_records if x.owner in resting)
         # A term may list a survey as a copy of a record that has yet to come.
