@@ -37,6 +37,14 @@ def with_rotations(logs: Mapping[int, Log], evidence: Evidence, read: Logs) -> d
     return found
 
 
+def tags_of(evidence: Evidence, read: Logs) -> Ints:
+    """For each of its rotations; or −1, if that is none."""
+    tags = {
+        name: m.landmark for name, (m, _) in _rotations(read, evidence.rotations[:, :2], Sighting).items()
+    }
+    return np.array([tags.get((robot, seq), -1) for robot, seq, _ in evidence.rotations.tolist()], np.int64)
+
+
 def overlooked(snapshot: Snapshot, logs: Mapping[int, Log], read: Logs) -> list[str]:
     """A fault, if the answer leaves its robot in a local frame that the robot's own sightings would place."""
     robot, evidence, poses = snapshot.robot, snapshot.evidence, snapshot.poses

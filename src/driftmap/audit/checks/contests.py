@@ -22,6 +22,7 @@ from driftmap.model.beliefs import Evidence
 _MOST_RIVALS, _MOST_SOLVES = 60, 16
 _TIE = 16.0  # In χ²: odds of 3,000 to 1.
 _LEAST_REDUNDANCY = 1e-9
+_NARROW_SHARE = 0.25
 
 
 class _Linear(NamedTuple):
@@ -50,18 +51,13 @@ def contested(used: dict[Kind, Table], suspects: Suspects, solution: Solution) -
         tables = [(kind, part[kind]) for part in parts for kind in ANCHORS if part.get(kind)]
         return [factors_of(k, once(k, table), solution.variables, solution.centre) for k, table in tables]
 
-    aside, group = factors(suspects.good_aside, suspects.false_aside), solution.group
+    aside = factors(suspects.good_aside, suspects.false_aside)
     kept, rivals, out = (
         _linear(factors(used), solution),
         _linear(aside, solution),
         np.zeros(len(solution.state), bool),
     )
-    across_m, most_m = float(np.linalg.norm(np.ptp(solution.state[1:, : group.dim], axis=0))), 0.0
-    for each in aside:
-        # Surveys may leave the map free to swing right round.
-        turns = turns_rad(group, solution.state[each.b], each.value) if each.kind is Kind.PRIOR else 2.0
-        most_m = max(most_m, float(np.max(gaps_m(each, solution) + np.minimum(turns, 2.0) * across_m)))
-    sway_m = 0.0
+    most_m, sway_m = max((_reach_m(each, solution) for each in aside), default=0.0), 0.0
     for n in range(0, len(rivals.variables), 1 + len(rivals.variables) // _MOST_RIVALS):
         if sway_m < most_m or not out[rivals.variables[n]]:
             is_pulled = np.count_nonzero(solution.cross(int(rivals.variables[n])), axis=(1, 2)) > 0
@@ -96,6 +92,31 @@ def sway_by_a_placing_m(
             moves = np.subtract(*(x.means(x.variables.landmarks(tags), MINE) for x in (solution, other)))
             most_m = max(most_m, float(np.linalg.norm(moves[:, : other.group.dim], axis=1).max()))
     return most_m
+
+
+def sway_by_a_vote_m(auditor: Auditor, evidence: Evidence, solution: Solution) -> float:
+    """The most that the rejected rotations of a tag could move anything, if they are over a quarter."""
+    if evidence.rotations[:, 2].all():
+        return 0.0
+    reversed_verdicts = evidence.rotations ^ [0, 0, 1]
+    tags = auditor.tags_of_rotations(evidence)
+    is_flipped, most_m = reversed_verdicts[:, 2] > 0, 0.0
+    narrow = [tag for tag in np.unique(tags) if is_flipped[tags == tag].mean() > _NARROW_SHARE]
+    reversed_verdicts[~np.isin(tags, narrow), 2] = 0
+    logs = auditor.whole_logs(replace(evidence, rotations=reversed_verdicts))
+    for table in filter(None, (log.tables.get(Kind.ROTATION) for log in logs)):
+        most_m = max(
+            most_m, _reach_m(factors_of(Kind.ROTATION, table, solution.variables, solution.centre), solution)
+        )
+    return most_m
+
+
+def _reach_m(rivals: Factors, solution: Solution) -> float:
+    """The most that they could move anything. Surveys may leave the map free to swing right round."""
+    group = solution.group
+    across_m = float(np.linalg.norm(np.ptp(solution.state[1:, : group.dim], axis=0)))
+    turns = 2.0 if rivals.kind is Kind.SURVEY else turns_rad(group, solution.state[rivals.b], rivals.value)
+    return float(np.max(gaps_m(rivals, solution) + np.minimum(turns, 2.0) * across_m))
 
 
 def _linear(anchors: list[Factors], solution: Solution) -> _Linear:

@@ -86,7 +86,8 @@ class Scorer:
             lasts = lasts_of(answer.evidence) | {r: run.acknowledged[r] for r in group_of[answer.robot]}
             included = {robot: np.array([[0, last]]) for robot, last in sorted(lasts.items()) if last >= 0}
             false = sorted(name for name in self._false if name[1] <= lasts.get(name[0], -1))
-            evidence = Evidence(included, np.array(false, dtype=np.int64).reshape(-1, 2))
+            rejected = np.array(false, dtype=np.int64).reshape(-1, 2)
+            evidence = Evidence(included, rejected, rotations=answer.evidence.rotations)
             if not included:
                 continue
             if auditor.streams(evidence) or not (

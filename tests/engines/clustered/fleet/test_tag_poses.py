@@ -11,10 +11,12 @@ from scipy.stats import chi2
 from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.checks.queries import examine_queries
 from driftmap.engines.clustered.wire.topics import ROTATION_TOPICS
+from driftmap.formats import open_source
 from driftmap.gaussian.readings import as_points
 from driftmap.model.measurements import PosePrior, Survey
 from driftmap.robot.queries import RobotsQuery
 from driftmap.virtual.questions import ask, planner_queries
+from driftmap.virtual.run import simulate
 from tests.engines.clustered.fleet.table import Table, demo, renumbered
 from tests.engines.clustered.fleet.tag_poses import HZ, Bay
 
@@ -112,6 +114,15 @@ def test_a_narrow_vote_is_covered(dim, looks, flipped):
     table = Table({0: renumbered([bay.survey(), *log])}).rest()
     assert max(placed(bay, table)[:2]) < 8
     assert table.status(0).conflicts
+
+
+def test_and_the_audit_allows_for_that():
+    settings = {"duration_s": 4, "tags.model": "pose", "control.survey": "one", "control.priors": 0.0}
+    run = simulate(
+        open_source("demo", robots=1, overrides=settings | {"outliers.flipped_tags": 0.4}), settle_s=5
+    )
+    assert run.fleet.status(0).conflicts
+    assert False not in [promise.held for promise in run.report.promises], run
 
 
 @both
