@@ -48,6 +48,15 @@ So under three to one is a conflict. That ratio and the 16 were chosen after the
 The first plan also covered the mirror image whenever no second tag checked it. That makes the error bars metres wide for every tag that is seen obliquely, even if no look has ever flipped, so one tag would place nothing.
 A detector that flips every look is therefore believed, as a lone false prior is, and `protection_m` is null.
 
+The audit at first called such a conflict an inflated error bar. It now works out for itself how far the rejected rotations could move the map, where they are over a quarter.
+
+## Other trials
+
+| trial | result |
+| --- | --- |
+| 44 generated shifts of three robots with no priors, in 2D and 3D, with one survey or more and up to 25% flips | all in `"mine"`, and 43 keep the five promises. The other has error bars five times too wide, and four times with no survey at all: a false alarm about a sensor, among misread ids |
+| 26 fault schedules, with poses of tags and no priors | 24 pass. One rejects a true survey with range and bearing too. One states a `protection_m` of 1.1 mm in a local frame, where the audit has 0.01 mm |
+
 ## Bags
 
 Detectors agree that z is the tag's normal and x is to its right, but not on whether z points in or out. A tag is only seen from the front, so the reader tells the sign from the line of sight, and needs no setting.

@@ -21,7 +21,7 @@ from driftmap.outliers.inliers import IN
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.superseding import Verdicts
 
-MOST_LOOKS = 24  # The newest, of one tag from one frame.
+MOST_LOOKS = 24  # The last by name, of one tag from one frame.
 _CLEAR_VOTE = 3  # To one. With less, there is a chance of some percent that the flipped ones have won.
 
 Hinge = tuple[int, int]  # A local frame, and a tag that it shares with the mine's.
