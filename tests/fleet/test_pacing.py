@@ -44,6 +44,13 @@ def test_one_machine_that_is_slow_to_wake_holds_the_others_back_only_at_its_own_
     assert strain_of([]) == 0.0
 
 
+def test_a_few_of_many_machines_may_fall_behind_but_not_without_bound():
+    quick, starved = [Strain(0.5, 0.1)] * 46, Strain(16.0, 2.0)
+    assert strain_of([*quick, *[starved] * 3]) == 0.5
+    assert strain_of([*quick, *[starved] * 4]) == 2.0
+    assert strain_of([*quick, Strain(400.0, 24.0)]) == 3.0
+
+
 def test_a_steered_clock_never_goes_back_and_its_three_readings_keep_step(real_s):
     clock, draw = Clock(), random.Random(2)
     clock.set(Setting(Pace(), 700.0, epoch_s=5e5), -math.inf)

@@ -10,6 +10,7 @@ FIRST_SPEED, LEAST_SPEED, MOST_SPEED = 2.0, 0.02, 1000.0
 _SMOOTHING = 0.5
 _LEVEL_GAIN, _TREND_GAIN = 0.08, 0.15
 _LEAST_STRAIN = 0.02
+_ONE_SPARED_IN, _SPARED_STRAIN = 16, 8.0  # A few of many machines may fall behind, and catch up later.
 
 
 class Strain(NamedTuple):
@@ -23,7 +24,9 @@ def strain_of(machines: Sequence[Strain]) -> float:
     """Among many machines one is always slow to wake, and its steady lag must not set the pace."""
     if not machines:
         return 0.0
-    return max(statistics.median_high(each.usual for each in machines), *(each.most for each in machines))
+    worst = sorted((each.most for each in machines), reverse=True)
+    usual = statistics.median_high(each.usual for each in machines)
+    return max(usual, worst[len(worst) // _ONE_SPARED_IN], worst[0] / _SPARED_STRAIN)
 
 
 class Governor:
