@@ -15,8 +15,10 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # As the command does, befor
 settings.register_profile("quick", derandomize=True, deadline=None, max_examples=50, database=None)
 settings.load_profile("quick")
 
+TESTS = Path(__file__).parent
 OPEN_SCHEDULES = open_schedules()
 QUICK = {"model", "geometry", "gaussian", "radio", "world", "exchange", "outliers", "clustered"}
+SLOW = [TESTS / name for name in (TESTS / "slow.txt").read_text().splitlines() if not name.startswith("#")]
 SLOWEST = (
     "test_budget",
     "virtual",
@@ -55,6 +57,8 @@ def dealt(items, workers):
 
 
 def pytest_itemcollected(item):
+    if item.get_closest_marker("long") or any(map(item.path.is_relative_to, SLOW)):
+        item.add_marker("slow")
     if mark := OPEN_SCHEDULES.get(f"{item.path.name}::{item.name}"):
         item.add_marker(mark)
 

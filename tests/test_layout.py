@@ -5,6 +5,8 @@ import re
 from importlib import import_module
 from pathlib import Path
 
+from tests.conftest import SLOW
+
 ROOT = Path(__file__).parents[1]
 PACKAGE = ROOT / "src" / "driftmap"
 ORDER = re.findall(
@@ -102,3 +104,7 @@ def test_every_benchmark_finds_what_it_imports():
             module = import_module(node.module)
             for name in (alias.name for alias in node.names):
                 assert hasattr(module, name) or import_module(f"{node.module}.{name}")
+
+
+def test_the_list_of_slow_tests_names_only_what_exists():
+    assert [path for path in SLOW if not path.exists()] == []
