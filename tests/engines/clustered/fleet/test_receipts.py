@@ -173,10 +173,10 @@ def test_whoever_has_the_newest_copies_of_an_owner_that_has_gone_hands_them_on()
 
 @pytest.mark.parametrize("dead", [[], [OWNER], [OWNER, 0], [OWNER, 2]])
 def test_an_unsound_sum_costs_no_dead_robots_terms(dead, monkeypatch):
-    def refuses_to_subtract(problem, selected):
+    def refuses_to_subtract(problem, select):
         for claim in (x for x in problem.claims if x.name[0] == DROPPED_NAMES):
             raise UnsoundClaimError(claim)
-        return corrected(problem, selected)
+        return corrected(problem, select)
 
     (table, had), corrected = twice_summed(), map_graph.corrected
     monkeypatch.setattr(map_graph, "corrected", refuses_to_subtract)
