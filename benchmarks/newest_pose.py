@@ -1,6 +1,6 @@
 """Times `/v1/pose` in a planner's loop, and counts the bytes that `/v1/robots` costs.
 
-    python -m benchmarks.newest_pose loop --tags 7500
+    python -m benchmarks.newest_pose loop --tags 7500 [--call nearby]
     python -m benchmarks.newest_pose bytes --scenario underfold --robots 40
 
 `loop` gives one real robot a tunnel with so many tags, and then posts a step and asks for the pose 20 times
@@ -54,13 +54,13 @@ def loop(given):
             posted_s = time.perf_counter()
             robot.post(m for _, m in batch)
             posts_ms.append(1e3 * ((asked_s := time.perf_counter()) - posted_s))
-            reckoned_s.append(robot.pose().reckoned_s)
+            reckoned_s.append(getattr(robot, given.call)().reckoned_s)
             took_ms.append(1e3 * (time.perf_counter() - asked_s))
         print(f"{len(robot.map().ids)} tags; median, p99 and most")
     print("post, ms:", np.percentile(posts_ms, [50, 99, 100]).round(2))
     print("both, ms:", np.percentile(np.add(posts_ms, took_ms), [50, 99, 100]).round(2))
-    print("pose, ms:", np.percentile(took_ms, [50, 99, 100]).round(2))
-    print("on odometry alone, s:", np.percentile(reckoned_s, [50, 99, 100]).round(2))
+    print(f"{given.call}, ms:", np.percentile(took_ms, [50, 99, 100]).round(2))
+    print("since the last solve, s:", np.percentile(reckoned_s, [50, 99, 100]).round(2))
 
 
 def bytes_(given):
@@ -81,6 +81,7 @@ def bytes_(given):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("what", choices=["loop", "bytes"])
+    parser.add_argument("--call", choices=["pose", "nearby"], default="pose")
     parser.add_argument("--scenario", default="underfold")
     for name, default in ("tags", 7500), ("robots", 40), ("seconds", 60), ("seed", 1):
         parser.add_argument(f"--{name}", type=int, default=default)

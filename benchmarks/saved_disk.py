@@ -129,7 +129,9 @@ def main(given, scratch):
         timed("step", lambda: step(late[at : at + INCREMENTS]))  # noqa: B023
         if not count % STEPS:
             timed("map", lambda: back.answer(MapQuery()))
-    timed("nearby", lambda: back.answer(NearbyQuery(front.newest_pose, 50.0)))
+    timed("first-nearby", lambda: back.answer(NearbyQuery(front.newest_pose, 50.0)))
+    for within_m in np.linspace(20.0, 50.0, 20):
+        timed("nearby", lambda: back.answer(NearbyQuery(front.newest_pose, within_m)))  # noqa: B023
     timed("first-snapshot", lambda: back.answer(SnapshotQuery()))
     text = timed("snapshot", lambda: back.answer(SnapshotQuery())).to_json(0.0, 0.0)
     for phase, times in took_ms.items():
