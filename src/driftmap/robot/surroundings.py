@@ -25,7 +25,7 @@ from driftmap.outliers.hypotheses.conflicts import COVERED
 _UNSEEN_M = 10.0  # The sigma of a new tag about its first sighting.
 _FALSE_ALARM = 1e-5  # For each update.
 _MOST_BOW = 0.15  # In sigmas: how far a sighting's arc may leave its ellipse.
-_WIDE_M = 2.0
+_WIDE_M, _BESIDE_M, _BESIDE_SIGMAS = 2.0, 1.0, 5.0
 _AT_ONCE = 64  # Sightings.
 MOST_TAGS = 96
 
@@ -120,6 +120,11 @@ class Surroundings:
             moved = moved.at(int(some.poses[-1]), placed, some)
         if len(moved.ids) > 2 * MOST_TAGS or not np.isin(seen.tags, moved.ids).all():
             raise NeedsSolve("a new tag that it can't place")
+        for at in range(len(moved.ids) - len(self.ids)):
+            rows = slice(at * self.group.dim, (at + 1) * self.group.dim)
+            near_m = _BESIDE_M + _BESIDE_SIGMAS * moved.covariance[rows, rows].trace() ** 0.5
+            if (np.linalg.norm(moved.means - moved.means[at], axis=1) < near_m).sum() > 1:
+                raise NeedsSolve("a new tag at another's spot, so that one id may be misread")
         return moved
 
     def at(self, pose: int, placed: Callable[[int], Placed], seen: Seen | None = None) -> "Surroundings":

@@ -29,6 +29,7 @@ WHEEL_SCALE, GYRO_RAD_PER_S = 0.01, np.radians(0.1)
 # The share of sound measurements that wait for a solve. It is far above the share that a solve rejects.
 _FALSE_ALARM = 1e-4
 _MOST_BLIND = 5  # Steps since a sighting. A solve doubts a halt that no tag checks.
+_LONG_GAP = 10  # Usual steps, or seconds if that is more.
 _AXES = "roll", "pitch", "yaw"
 
 
@@ -162,6 +163,8 @@ class Track:
         noise = self._join(step, pose)
         pace = group.difference(self._poses[self.pose].mean, self._poses[pose].mean)
         span_s = min(max(step.t - self._t, 0.0), np.pi / GYRO_RAD_PER_S)
+        if span_s > _LONG_GAP * max(self._usual_s, 1.0):
+            raise NeedsSolve("a long gap, over which a gyro's bias would leave the heading unknown")
         # Poses may come at uneven times, or only their time stamps may be uneven.
         expected = self._pace, self._pace * (span_s / self._span_s if self._span_s > 0 else 1.0)
         gap = min((pace - each for each in expected), key=np.linalg.norm)

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from scipy.linalg import eigvalsh
 
-from driftmap.model.measurements import Odometry
+from driftmap.model.measurements import Odometry, Sighting
 from driftmap.robot.planning import may_take_a_fix, quick_answer
 from driftmap.robot.queries import NearbyQuery, Place, RelativeQuery
 from tests.engines.clustered.fleet.mixed_logs import HZ, Log, healthy_log, mixed_logs
@@ -82,3 +82,18 @@ def test_a_halt_out_of_sight_of_tags_takes_a_solve():
         m.value[0] *= max(90 - m.to, 0) / 30
     answers = [quick_and_full(table)[0] for table in turns({0: log.finished()})]
     assert all(answers[32:36]) and not any(x and x["reckoned_s"] > 0.3 for x in answers[50:])
+
+
+def test_a_misreading_under_an_unknown_id_is_no_new_tag():
+    log = Log(np.random.default_rng(5), 2, 0, 80)
+    log.early_prior(0, 0)
+    next(m for m in log.measurements if isinstance(m, Sighting) and m.pose == 66).landmark = 47
+    answers = [quick_and_full(table)[0] for table in turns({0: log.finished()})]
+    assert all(answers[-4:]) and 47 not in {x["id"] for each in answers if each for x in each["landmarks"]}
+
+
+def test_a_long_gap_in_the_log_leaves_the_pose_sharp():
+    log = healthy_log(6, 2, 80)
+    for m in log:
+        m.t += 170.0 * (m.t > 3.3)
+    assert max(table.pose(0).covariance[2][2] for table in turns({0: log})) < 0.01**2
