@@ -32,6 +32,7 @@ def rms_sigma_m(estimates, dim):
     ("name", "settings"),
     [
         ("demo", {"robots": 5}),
+        ("demo", {"robots": 3, "tags.model": "pose"}),
         ("untagged", {"robots": 3, "duration_s": 600, "mine.length_m": 400, "tags.untagged": 0.5}),
         ("demo", {"robots": 2, "duration_s": 400, "tags.field_of_view_rad": 1.5, "rates.sightings": 0.5}),
         ("deep", {"robots": 3, "duration_s": 200, "noise.heading_bias_spread": 0}),

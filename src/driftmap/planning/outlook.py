@@ -95,6 +95,8 @@ def _of_radios(name: str, settings: Mapping[str, object]) -> Outlook:
     if losses and losses[0]["mean_age_s"] > figures["mean_age_s"]:
         figures["worst_radio"] = losses[0]["radio"]
         figures |= {f"{key}_without_it": losses[0][key] for key in ("mean_age_s", "longest_age_s")}
+    if ages_s[:, -1].any():
+        notes.append("some vehicles end the shift out of reach; the sigmas hold only once their news is in")
     return Outlook(figures, vehicles, losses, shift.notes + notes)
 
 

@@ -59,13 +59,17 @@ def _shared(world: World, traffic: Traffic) -> tuple[Problem, Floats]:
     def factors(kind: Kind, a: Ints, b: Ints, sigma_m: float, sigma_rad: float, count: Floats) -> Factors:
         return _factors(group, state, kind, a, b, sigma_m, sigma_rad, count)
 
-    looks = traffic.poses[lanes], first + seen, noise.sighting_m, noise.sighting_rad
+    is_polar = world.scenario.tags.model == "range_bearing"  # Otherwise only a tag's position counts.
+    slopes, across = (
+        (group.polar(local)[1], noise.sighting_rad) if is_polar else (np.eye(group.dim), noise.sighting_m)
+    )
+    looks = traffic.poses[lanes], first + seen, noise.sighting_m, across
     sightings = factors(Kind.POSITION_SIGHTING, *looks, traffic.counts[lanes] * rates.sightings)
     into_lane = group.rotation(group.between(traffic.lanes[lanes], state[sightings.a]))
     closures = 2 * _closures_per_pose(world) / (1 / counts[facing] + 1 / counts[facing + 1])
     tilts = min(rates.tilts_per_s / rates.poses_per_s, 1.0) * rates.inclinometers * counts[1:]
     every = [
-        replace(sightings, root=sightings.root @ group.polar(local)[1] @ into_lane),
+        replace(sightings, root=sightings.root @ slopes @ into_lane),
         factors(Kind.ODOMETRY, starts, ends, noise.odometry_m, noise.odometry_rad, traffic.weights),
         factors(Kind.CLOSURE, facing, facing + 1, noise.closure_m, noise.closure_rad, closures),
         factors(Kind.PRIOR, 0 * known, known, noise.prior_m, noise.prior_rad, np.ones(len(known))),
