@@ -13,10 +13,10 @@ from driftmap.exchange.links.channel import ROOM_BYTES, Channel
 from driftmap.exchange.routing.post import NEW, REPEAT, SPARE, LetterQueue, Posted
 from driftmap.exchange.summing.offers import Offers
 from driftmap.exchange.summing.supply import Sent, SumSupply
+from driftmap.exchange.tempo import HURRY
 from driftmap.exchange.wire import Follows, Frame, encode
 
 NEWS_SHARE_BYTES = ROOM_BYTES // 6  # What letters leave for sums and records, unless those are only backlog.
-URGED_NAPS = 3  # Of the neighbour, between offers that it may be waiting for.
 _FULL_BYTES = ROOM_BYTES * 3 // 4  # This much need not wait for company.
 _FEW_NEWLY_FOLLOWED = 40
 _REPEATS_EVERY = 5  # Datagrams. In the others, letters that are repeats get only what room is left.
@@ -48,6 +48,7 @@ class Loader:
         self.offered_s = self._hinted_s = -math.inf  # When all was last offered, and when anything was.
         self.reminded_s = math.inf  # When to offer what no tree passes on.
         self.small_s = -math.inf  # When a part-filled datagram may next go.
+        self.urged_naps = HURRY.urged_naps
         self._told_following = self._follows_serial = 0
         self._newly_followed: set[int] = set()
         # The last datagram of this robot's first offers: inf until they are written, None once announced.
@@ -56,6 +57,10 @@ class Loader:
     @property
     def is_introducing(self) -> bool:
         return self._introduction is not None
+
+    @property
+    def _urged_gap_s(self) -> float:
+        return self.urged_naps * self._channel.their_nap_s
 
     def is_busy(self) -> bool:
         """Whether there is a datagram's worth to send, or anything that was asked for."""
@@ -76,9 +81,7 @@ class Loader:
             self._newly_followed.add(source)
 
     def remind(self, due_s: float) -> None:
-        self.reminded_s = min(
-            self.reminded_s, max(due_s, self._hinted_s + URGED_NAPS * self._channel.their_nap_s)
-        )
+        self.reminded_s = min(self.reminded_s, max(due_s, self._hinted_s + self._urged_gap_s))
 
     def due_s(self) -> float:
         """When the next load should go."""
@@ -92,7 +95,7 @@ class Loader:
             due_s = -math.inf if self.is_busy() else min(self.small_s, due_s)
         elif self.following != self._told_following:
             due_s = min(self.small_s, due_s)
-        return min(due_s, self._hinted_s + URGED_NAPS * self._channel.their_nap_s) if supply.urged else due_s
+        return min(due_s, self._hinted_s + self._urged_gap_s) if supply.urged else due_s
 
     def fill(self, cargo: Cargo, offer_gap_s: float, now_s: float) -> None:
         """Offers go first, as they are small and start the next hop. Routine ones keep that gap."""
@@ -114,9 +117,10 @@ class Loader:
             self._add_letters(cargo, spare_bytes, NEW if self._channel.number % _REPEATS_EVERY else REPEAT)
         # Closures wait for sums. And a record that waits may be replaced meanwhile, and never have to go.
         is_awaited = sums.asks or sums.has_near
-        if are_first := has_sums and not supply.has_lists and (is_awaited or supply.only_backlog):
+        if are_first := has_sums and (is_awaited or supply.only_backlog):
             room_bytes = self.room_in(frame)
-            spare_bytes = min(supply.waiting_bytes, room_bytes // (8 if is_awaited else 2)) if has_runs else 0
+            share_bytes = max(room_bytes // (8 if is_awaited else 2), supply.list_bytes)
+            spare_bytes = min(supply.waiting_bytes, share_bytes) if has_runs else 0
             frame.heads, frame.parts = sums.write(room_bytes - spare_bytes, cargo.sent)
         if has_runs:
             frame.runs, frame.bodies, cargo.orders = supply.write_runs(self.room_in(frame))

@@ -146,6 +146,7 @@ class Peer:
     def review(self, is_watchful: bool, now_s: float) -> None:
         """A chore, so that datagrams that nobody is waiting for share a wake-up."""
         channel = self.channel
+        self._loader.urged_naps = self._shared.naps.tempo.urged_naps
         following = self._loader.following.bit_count()
         matters = is_watchful or self.in_spine or following > _FEW_FOLLOWED
         channel.keepalive_s = (KEEPALIVE_S if matters else SPARE_KEEPALIVE_S) * (1 + self._shared.one_channel)

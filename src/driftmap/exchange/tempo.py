@@ -34,9 +34,12 @@ class Tempo(NamedTuple):
     chore_gap_s: float
     route_gap_s: float  # Between searches for routes, unless its own links or its group change.
     beacons_heard_per_s: float
+    urged_naps: int = 3  # Of the neighbour, between offers that it may be waiting for.
 
 
-HURRY = Tempo(True, 0.05, 0.05, 0.25, 4, 1.0, 0.6, 0.5, 0.5, 2)  # The measurements have stopped.
+HURRY = Tempo(
+    True, 0.05, 0.05, 0.25, 4, 1.0, 0.6, 0.5, 0.5, 2, urged_naps=1
+)  # The measurements have stopped.
 ECONOMY = Tempo(False, 0.125, 0.25, 0.5, 12, 5.0, 2.0, 1.0, 3.0, 2)
 # On a shared channel every datagram takes air from a dozen robots.
 SHARED_HURRY = Tempo(True, 0.5, 0.5, 0.5, 3, 2.0, 1.5, 0.5, 0.5, 2)

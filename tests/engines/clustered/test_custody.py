@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import PathTerm
 from driftmap.engines.clustered.evidence.shared import OneRobots
+from driftmap.engines.clustered.sums.absences import AWAY_S
 from driftmap.engines.clustered.sums.coverage import Coverage
-from driftmap.engines.clustered.sums.custodian import Custodian
+from driftmap.engines.clustered.sums.custodian import TIDY_S, Custodian
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.membership import Membership
@@ -287,3 +288,27 @@ def test_the_sums_are_put_in_order_once_for_each_change(monkeypatch):
             rows = holdings.coverage(holdings.believed()).rows()
         assert len(orderings) == name
     assert rows.tolist() == [[0, 100, 109], [0, 200, 209]]
+
+
+@pytest.mark.parametrize(
+    ("before", "during", "back_s", "is_known", "due_s"),
+    [
+        (400, 200, 300, True, 300),
+        (400, 200, 2000, True, AWAY_S),
+        (400, 200, 300, False, 40),
+        (400, 380, 300, True, 40),
+        (20, 10, 300, True, 40),
+    ],
+    ids=["until they return", "but not for ever", "unless they lack it", "or are few", "or the fleet is"],
+)
+def test_a_sum_is_not_joined_while_robots_that_hold_it_are_away(before, during, back_s, is_known, due_s):
+    holdings, guest = Holdings(0), news_of(1, ((100, 199), ()))
+    holdings.add([news_of(2, ((0, 99), ())), *[guest] * is_known])
+    custodian = Custodian((0, 0), holdings)
+    for now_s in range(0, 1000, 10):
+        if now_s == 40 and not is_known:
+            holdings.add([guest])
+        hops = dict.fromkeys(range(during if 0 < now_s < back_s else before), 1)
+        if custodian.tidy(Membership((0, 0), hops, {}, in_sync=now_s >= 40), now_s):
+            break
+    assert due_s <= now_s <= due_s + 2 * TIDY_S

@@ -81,8 +81,9 @@ class Supply:
         return self._next_offer > 0
 
     @property
-    def has_lists(self) -> bool:
-        return bool(self._queues[LISTS])
+    def list_bytes(self) -> int:
+        """Roughly, of the lists of links that are waiting."""
+        return _LEAST_RUN_BYTES + len(self._queues[LISTS]) * _LIST_CELLS * CELL_BYTES
 
     @property
     def only_backlog(self) -> bool:
