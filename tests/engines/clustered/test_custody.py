@@ -312,3 +312,15 @@ def test_a_sum_is_not_joined_while_robots_that_hold_it_are_away(before, during, 
         if custodian.tidy(Membership((0, 0), hops, {}, in_sync=now_s >= 40), now_s):
             break
     assert due_s <= now_s <= due_s + 2 * TIDY_S
+
+
+def test_a_join_lists_no_author_twice():
+    fleet = Fleet(3, seed=1, loss=0.0)
+    for robot in fleet.robots:
+        robot.at = 0
+    for groups in 3, 1, 3, 1:
+        fleet.split(groups)
+        fleet.run(40, driving=True)
+    heads = [held.absorbed for held in fleet.robots[0].holdings.sums.values()]
+    assert any(name >= 0 for names in heads for name in names), "nothing was joined"
+    assert all(len(names) == len({*names}) for names in heads)
