@@ -38,5 +38,5 @@ Neither is worth moving every frozen schedule for. `trodden-ground.patch` has th
 
 ## A wrong mean that this found
 
-Today's rule already leaves that 900 m dead end 16.5 mm from the batch, with a third of its first 300 m summed. It has tilts, surveys at the portal alone, and steps of 1.5 m.
-Its turn is only 0.03 mrad off. `test_a_long_dead_end_with_long_steps` has it, and it is not traced. The likely cause is that the allowed share of a sigma is meant for a map with sigmas up to 2.5 m, and the tunnel then went on.
+The rule in use already left that 900 m dead end 16.5 mm from the batch, with a third of its first 300 m summed. It has tilts, surveys at the portal alone, and steps of 1.5 m.
+Its turn is only 0.03 mrad off. It had [three causes](bugs/bug-long-dead-end.md#with-poses-at-2-hz-it-was-17-mm).

@@ -36,3 +36,22 @@ extrapolation. Ground that has been driven often is rounded as before.
 
 **Tests.** `test_the_end_of_a_long_dead_end_is_within_a_centimetre`, and `tests/engines/clustered/fleet/test_summed_beside_raw.py`. The first also used to ask for
 a median sigma within 10% of the batch's. The [allowance for curvature](../curvature.md) rules that out at 2 km, so it could never have passed.
+
+## With poses at 2 Hz it was 17 mm
+
+A 3D dead end of 900 m, with tilts and steps of 1.5 m, settled 16.8 mm off. We had blamed the share of a sigma that a term may be wrong by, and taken it for one unlucky seed. With gyros of 1.0 to 1.6 mrad a step, five of nine drives were over 1 cm.
+
+Six more bits in the sums changed nothing, and nor did waiting 8 s for the path ahead. With the term linearised almost exactly at the batch solution, 11.8 mm were still left, so that much was not the term's.
+
+| cause | fix | seeds 1, 21, 22 and 23, in mm, with this and the rows above |
+| --- | --- | --- |
+| | | 16.8, 10.7, 20.4, 13.9 |
+| A pin's conditional was fitted with the path beyond, but without sightings that are in doubt. Raw pieces of long steps state all their sightings singly, which puts them all in doubt. It also stopped at summed path beyond one raw step | it uses those too, and does without them only if they don't fit | 7.9, 12.7, 1.0, 17.6 |
+| Terms and conditionals were fitted without the tilts of the path beside them, and so 1.6 mrad from the map's vertical | both fits have every tilt that passes | 1.5, 4.8, 4.4, 11.7 |
+| A term's error grows with the first power of the move, since its Λ lacks the residuals' curvature. Such pieces were at 0.6 to 1.0 of what is allowed | a piece that follows raw path on new ground gets the plane's share, which is half | 0.1, 3.5, 0.1, 5.8 |
+
+The last makes more path raw, but only on new ground, and here it keeps fewer records: 25 to 27, where it kept 29 to 33. Each such piece had cost a sum, a raw step and two conditionals.
+
+**Left.** A run's first piece still has the larger share, or a truck at 7 m/s would start with raw path. So seed 24 is 12.6 mm off, where its sigma is 12 m (`test_a_dead_end_that_hangs_from_a_rough_first_piece`).
+Two drives with almost nothing summed were 8 and 9 mm off, at a sigma of 10 m. We did not trace those, but a raw piece may be wrong by a thousandth of a sigma too.
+So the centimetre is not safe where a sigma is over about 10 m. Only an owner that states its first pieces again, once the map has grown that loose, would mend that.

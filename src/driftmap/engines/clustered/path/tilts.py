@@ -41,10 +41,14 @@ class _Test(NamedTuple):
     is_contested: bool  # Too few agree, or the robot's prior doesn't.
     scale: float  # How many times their stated variance they show.
     stuck: Ints  # Seqs.
+    passed: Ints = NONE  # The seqs of all that agree, on the path to either side too.
 
 
 def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> Screened:
-    """With verdicts on its tilts, and with those that pass in its fit."""
+    """With verdicts on its tilts, and with those that pass in its fit.
+
+    The fit has those of the path beside it too, or its term would be linearised at the wrong tilt.
+    """
     if store.group.dim < 3 or screened.blames_steps:
         return screened
     own, bare = _tilts_of(store, screened.first, screened.last), screened.settled
@@ -52,13 +56,13 @@ def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> S
     screened = replace(screened, rejected=united(screened.rejected, own.seqs[is_new & is_copy]))
     own = own[is_new & ~is_copy]
     if not len(own):
-        return replace(screened, settled=_with(store, issued, view, bare, own))
+        return replace(screened, settled=_with(store, issued, view, bare, NONE))
     is_off, verdict = _standing(store, issued, view, screened.first)
-    agree, is_contested, scale, stuck = _tested(store, issued, screened, own)
+    agree, is_contested, scale, stuck, passed = _tested(store, issued, screened, own)
     if (is_stuck := np.isin(own.seqs, stuck)).any():
         screened = replace(screened, rejected=united(screened.rejected, own.seqs[is_stuck]))
         own, agree = own[~is_stuck], agree[~is_stuck]
-    settled = _with(store, issued, view, bare, own[agree])
+    settled = _with(store, issued, view, bare, passed if agree.any() else NONE)
     is_sound = bool(verdict or not (is_off or is_contested))
     if bare and settled and settled.near and settled.near[0].up is not None:
         is_sound = settled.strain - bare.strain < scale * gate(2, _STRAIN_ALARM if is_sound else _RELAPSE)
@@ -71,7 +75,7 @@ def added(store: Store, issued: Issued, view: PathView, screened: Screened) -> S
     asked = _thinned(asked, max(room, _MOST_DOUBTFUL))
     return replace(
         screened,
-        settled=_with(store, issued, view, bare, own[:0]),
+        settled=_with(store, issued, view, bare, NONE),
         rejected=united(screened.rejected, np.setdiff1d(own.seqs, asked)),
         doubtful=united(screened.doubtful, asked),
     )
@@ -146,6 +150,7 @@ def _tested(store: Store, issued: Issued, screened: Screened, own: Tilts) -> _Te
         is_contested or not np.isin(own.seqs, seqs).all(),
         readings.scale,
         stuck,
+        seqs[agree | is_sound],
     )
 
 
@@ -169,11 +174,11 @@ def _repeats(tilts: Tilts) -> Bools:
     return copies
 
 
-def _with(store: Store, issued: Issued, view: PathView, bare: Settled | None, new: Tilts) -> Settled | None:
-    """That fit, with the tilts that are summed and those new ones."""
+def _with(store: Store, issued: Issued, view: PathView, bare: Settled | None, more: Ints) -> Settled | None:
+    """That fit, with the tilts that are summed and those others."""
 
     def holds(seqs: Ints) -> Bools:
-        return within(issued.summed, seqs) & ~among(issued.rejected, seqs) | np.isin(seqs, new.seqs)
+        return within(issued.summed, seqs) & ~among(issued.rejected, seqs) | np.isin(seqs, more)
 
     if not bare or not len(tilts := store.tilted(bare.fit.chain, holds).tilts):
         return bare
