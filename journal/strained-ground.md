@@ -46,7 +46,6 @@ On new ground at 1.2 m/s, such a robot floods about 0.6 MB an hour in the plane,
 
 ## Left open
 
-- In space, with tags 10% too small, one seed of five has a tag 7.7 sigma from the truth. Its tunnel buckles by 2 m, and the cover of a stretch is linear.
 - A piece whose owner is gone stays as it was expanded.
 - With steps of 20 cm and an error of 6%, no pass is ever summed. An older test refuses those pieces, as it did before.
 - A scale that wheels and camera share shows in no log, so that path is summed as before.
@@ -75,5 +74,11 @@ Each of the four has a far tag that is 10 to 16% of its range from where the pie
 | **at the believed shape, whenever a tag is a tenth of its range off again** | 4.0, 2.0, 2.9 | Chosen, with at most six tries in a life. Fresh seeds 5 and 6 have 2.1 and 2.3 |
 
 Only a robot whose wheels and camera surely disagree by more than a sum bears looks for such pieces, so no other solve pays. Each try replaces one record, and nothing more is kept.
+
+## And a tag 7.7 sigma from the truth
+
+That tag is 2.1 m aside, which the cover of the stretch had to 3 cm. But so far a swing also pulls it 0.2 m back along its lever, where its sigma was 2 to 4 cm.
+The [allowance for curvature](curvature.md) is meant for that, and goes by how far the line to a neighbouring tag may turn. It discounts as much across the line as the tags may stray along it, since that is their own scatter.
+A stretch of 10% along the line is no scatter, and it had cancelled the whole turn. Now only the part of the sensors' likeliest move that is across the line counts. The worst tag is 1.2 sigma off, and nothing changes where no error is covered.
 
 **Tests.** `test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution` and `test_its_path_is_summed_once_earlier_passes_hold_the_ground`.

@@ -41,8 +41,27 @@ So the level is now the larger of those at 0.75 and 1.5 times the estimate. A le
 Those shares were chosen from the known schedules. A half in place of 0.75 passed 38 schedules, and then left 80130 at 5.7 mm for 3.0. With 1.25 in place of 1.5, two schedules would be at the lower limit.
 So a level that is all from closures is 1.8 times the batch's. Such levels have been under a millimetre, which the audit allows, and that errs on the safe side.
 
-**The lower share is now 0.6.** A change of timing in the exchange gave schedule 4010 a query whose level was 3.19 mm, for the batch's 3.47. It is 5.9 mm with no estimate, so the true share there is about a half.
-The pose is 20 steps from its own prior, and the peer's are over 70 from any pin, so "a path like this one" is a poor guess. The wider range only raises levels, but it too was chosen on the schedule that failed, and is no cure.
+## Closures were counted twice
+
+A change of timing in the exchange gave schedule 4010 a query whose level was 3.19 mm, for the batch's 3.47. It is 5.9 mm with no estimate, so the true share there is about a half.
+The lower share was made 0.6 to pass it, and we blamed the guess at the peer's path. That was wrong: the batch has 6.75 mm without those closures, where the belief has 4.90 before its margin.
+A pin's conditional already carries the closures' stiffness, up to the 9% of its variance that answers put back. The estimate took all of it off again. A level is a difference of two moves, so that 9% was 27% of this one.
+
+| that query, before the margin | mm |
+| --- | --- |
+| the batch | 3.47 |
+| the estimate as it was | 2.04 |
+| with each peer's path apart, and free of this robot's pins | 2.16 |
+| with conditionals that carry no stiffness | 3.37 |
+| **the estimate, less what the conditionals carry** | 3.49 |
+
+The lower share is 0.75 again, and schedule 4010 is the test.
+
+## Closures between two other robots. Open
+
+In seed 910003 of `new-drives`, robot 2 gives 3.7 mm where the batch has 5.0. We had blamed its local frame, but that is only the frame of any `nearby` query.
+The fault is in a survey that the rest checks by a share of 0.002. Fourteen closures between robots 1 and 4 pass it on, and robot 2 hangs from robot 4 by raw path. Without those fourteen the batch has 3.17 mm, and no other pair's closures move it by 0.01.
+They are forces, so only their two ends know their stiffness, and no estimate on robot 2 can have it. Each conditional would have to name the closures beside it, with their other ends. That changes what is flooded, and was not built (`test_a_level_allows_for_closures_between_two_peers`).
 
 **Left.** It is still an estimate. An exact level needs the gains of the peer's pose on the peer's pins, which only that peer has. An end that an earlier release stored, or that came back after lost notes, lacks the owner's pose, and counts for nothing.
 

@@ -77,9 +77,10 @@ def test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution(seed, dim, 
         mine.drive(robot, [go(60, 1.2)], camera, start_m=60 * robot, left_m=0.4 * robot, prior=robot == 0)
     for tag in 1, 4, 7, 10:
         mine.survey(tag)
-    finding = played(mine).finding()
+    finding = (told := played(mine)).finding()
     assert finding.compared
     assert finding.near, f"it is settled off the batch by {finding.worst_m:.3f} m"
+    told.require_covered()
 
 
 @pytest.mark.long

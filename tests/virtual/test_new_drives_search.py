@@ -11,6 +11,7 @@ from driftmap.virtual.aims import new_drives
 from driftmap.virtual.new_drives import MixUp
 from driftmap.virtual.schedule import Episode
 from driftmap.virtual.trial import Trial
+from tests.open_bugs import open_bug
 
 
 def violation_of(seed):
@@ -70,3 +71,10 @@ def test_only_a_strangers_closures_to_poses_of_both_drives_may_leave():
 
 def test_a_robot_that_ignores_its_log_keeps_the_cuts_that_it_had_made_in_its_backups_path():
     assert violation_of(43080) is None
+
+
+@pytest.mark.long
+@open_bug("protection", "journal/bugs/bug-level-a-little-low.md")
+def test_a_level_allows_for_closures_between_two_peers():
+    violation = Trial(new_drives(910003), "clustered").run().violation
+    assert violation is None, str(violation)

@@ -8,8 +8,9 @@ An axis is *unchecked* if a fault of a kilometre or a radian would pass along it
 share of that fault's χ², however sharp the claim, whereas no bound on r itself suits every claim.
 
 A closure that is a force is not in Σ. With h its gap and Λ its stiffness, it takes from the move of any
-coordinates z the part Cov(z, h) · (Λ⁻¹ + Cov(h, h))⁻¹ · δh. That rests on a guess at the peer's path,
-so the level is the largest that it gives if it is somewhat too small or too large.
+coordinates z the part Cov(z, h) · (Λ⁻¹ + Cov(h, h))⁻¹ · δh, less what a pin's conditional has taken.
+That rests on a guess at the peer's path, so the level is the largest that it gives if it is somewhat too
+small or too large.
 """
 
 from collections.abc import Callable
@@ -22,13 +23,14 @@ from scipy.sparse import csr_array
 from driftmap.gaussian import regular
 from driftmap.gaussian.factor import PoseKey
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.ragged import spans, starts_of
+from driftmap.gaussian.ragged import batches, spans, starts_of
 from driftmap.gaussian.solution import Solution
+from driftmap.gaussian.widening import SPARE
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # The batch's level differs either way, by what is guessed of peers' paths and by rounding in the sums.
 MARGIN = 1.2
-_GUESSED = 0.6, 1.5  # The true part of closures that are forces, over its estimate.
+_GUESSED = 0.75, 1.5  # The true part of closures that are forces, over its estimate.
 _GROSS_M, _GROSS_RAD = 1e3, 1.0
 _LEAST_REDUNDANCY = 1e-14  # All that is left of 1 − P in double precision.
 _AMPLE_REDUNDANCY = 1e-3  # With more, a gross fault passes only because the claim says next to nothing.
@@ -91,10 +93,13 @@ class Protection:
 
     def _held_by(self, gaps: Gaps, strains: csr_array, rows: csr_array) -> csr_array:
         by_pins = np.hstack([*gaps.by_pin.values()])
-        across = self._sigma.between(rows, strains) @ by_pins.T + gaps.across
-        spread = by_pins @ self._sigma.between(strains, strains) @ by_pins.T + gaps.noise
+        with_strains, of_strains = (self._sigma.between(x, strains) for x in (rows, strains))
+        spread = by_pins @ of_strains @ by_pins.T + gaps.noise
         forces = regular.solve(np.eye(len(spread)) + gaps.stiffness @ spread, gaps.stiffness @ by_pins)
-        return csr_array(across @ forces) @ strains
+        holds, robots = by_pins.T @ forces, np.repeat([robot for robot, _ in gaps.by_pin], self._group.dof)
+        for own in (np.ix_(x, x) for x in batches(robots)):
+            holds[own] = _beyond_conditionals(holds[own], of_strains[own])
+        return csr_array(with_strains @ holds + gaps.across @ forces) @ strains
 
     @cached_property
     def _faults(self) -> _Faults:
@@ -120,6 +125,15 @@ class Protection:
             root[: len(own), : own.shape[1]] = own
         shares = np.linalg.pinv(roots) @ axes / np.repeat([_GROSS_M, _GROSS_RAD], [dim, dof - dim])[:, None]
         return 1 / np.maximum(np.linalg.norm(shares, axis=1), 1e-30)
+
+
+def _beyond_conditionals(holds: Floats, spread: Floats) -> Floats:
+    """How closures hold one robot's strains, less what its conditionals carry: up to a share along each axis."""
+    variances, axes = np.linalg.eigh(spread)
+    root = axes * np.sqrt(variances.clip(0))
+    shares, axes = np.linalg.eigh(root.T @ holds @ root)
+    pulls, shares = holds @ root @ axes, np.maximum(shares, SPARE)
+    return np.asarray(pulls * ((shares - SPARE) / shares**2) @ pulls.T)
 
 
 def _levels_m(moves: Floats, is_unchecked: Bools, margin: float, positions: Floats) -> Floats:

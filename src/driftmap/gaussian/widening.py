@@ -16,9 +16,11 @@ import numpy as np
 
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.solution import Marginals
+from driftmap.geometry.group import TINY
 from driftmap.model.arrays import Bools, Floats, Ints
 
 MARGIN = 1.05  # In sigma. It covers rounded messages and linearisation points that differ from the batch's.
+SPARE = 1 - MARGIN**-2  # The share of a variance that the margin puts back.
 # ½ θ e has a mean square of ¾ σθ² σe² when θ and e move as one, but a chi-square's long tail. For the ellipse
 # to keep 95% of that tail takes 1.71 in 2D.
 BEND = 1.75
@@ -69,13 +71,20 @@ class LandmarkTurns:
     """The heading variance around one frame's landmarks.
 
     A landmark has no heading, so it takes that of the line to a near neighbour. Most have no pose near them.
-    One that only surveys hold is on no lever, and has no turn.
+    One that only surveys hold is on no lever, and has no turn. The marginals cover the `moves`, by slot.
     """
 
     def __init__(
-        self, marginals: Marginals, values: Floats, landmarks: Ints, poses: Ints, is_sighted: Bools
+        self,
+        marginals: Marginals,
+        values: Floats,
+        landmarks: Ints,
+        poses: Ints,
+        is_sighted: Bools,
+        moves: Floats,
     ) -> None:
         self._is_sighted = is_sighted
+        self._moves = moves.reshape(-1, marginals.group.dof)[landmarks, : marginals.group.dim]
         self._marginals, self._landmarks, self._poses, self._dim = (
             marginals,
             landmarks,
@@ -96,6 +105,11 @@ class LandmarkTurns:
         nearest = self._order[_nearest(ordered, along, positions, own, count + 1)]
         one, other = np.tile(nearest[:, 0], count), nearest[:, 1:].T.ravel()
         covariances = self._marginals.of_gaps(self._landmarks[one], self._landmarks[other])
+        if self._moves.any():  # A line that a wrong scale stretches strays no further across for that.
+            lines, moves = self._points[one] - self._points[other], self._moves[one] - self._moves[other]
+            along = (lines * moves).sum(axis=1) / (np.square(lines).sum(axis=1) + TINY)
+            turned = moves - along[:, None] * lines
+            covariances += turned[:, None] * turned[..., None] - moves[:, None] * moves[..., None]
         turns = _turning(self._points, one, other, covariances).reshape(count, -1).min(axis=0)
         is_at_it = (self._points[nearest[:, 0]] == positions).all(axis=1)
         return np.where(is_at_it & ~self._is_sighted[nearest[:, 0]], 0.0, turns)
