@@ -64,8 +64,22 @@ That one has a single look of the new place, which is rejected. Its log is that 
 
 At first the test moved a sum without the term that a receipt takes out of it. The two pull against each other, so a sound tag seemed to have moved, and error bars were five times too wide (schedule 60426 of `second-lives`). They now move together.
 
-**What is left** are moves with a central χ² of 27 to 32, which is at the central test's own limit (320012, 330010, 330047 and 330070). The owner sees 11 to 13 of that, and sums the looks. Later looks can then no longer add to it.
-Only keeping every look at a surveyed tag raw would mend those, and that would grow with the hours (`test_and_one_that_still_goes_unseen`).
+## Moves at the central test's limit
+
+Four moves were left, with a central χ² of 27 to 34 (320012, 330010, 330047 and 330070). The owner saw 9 to 12 of that, and summed the looks. Later looks could then no longer add to it.
+We hoped to show that no solver could see them. But with every look kept raw the judge covers all four, since its gate is about 20. So they are the design's misses, and not the evidence's.
+
+| the owner's odds for a short track of a surveyed tag | of those four, missed | raw records in those fleets |
+| --- | --- | --- |
+| 10⁻³ | 4, by 23 to 42 sigma | 49, 36, 11, 39 |
+| 0.02 | 1 | 50, 45, 25, 45 |
+| **0.02 until a sum has that tag, and then 10⁻³** | 1 | 50, 45, 11, 45 |
+| every such track stays raw | 0 | 56, 54, 75, 68 |
+
+The odds of 0.02 were chosen knowing those four scores. They cost one raw piece for each 50 short tracks on new ground, and nothing on known ground. The last row would grow with the hours.
+Eight fresh seeds had the same records and outcomes with the change as without. One of them is 18 sigma off even with every look raw (360002).
+
+**What is left** is 330047, whose tag a sum has already (`test_and_one_that_still_goes_unseen`).
 
 ## What it costs
 

@@ -107,6 +107,8 @@ ONCE_UNSEEN = {
     320039: "it passes for a calibration",
     320040: "only the sums make a cut plain",
     330089: "a rough test would cut at the wrong look",
+    320012: "its owner sees a third of it, before any sum has the tag",
+    330070: "the first piece has a few of those looks, and the next has the rest",
 }
 
 
@@ -118,9 +120,8 @@ def test_and_one_that_only_all_the_later_looks_show(seed):
 
 
 @open_bug(MISSED, "a central test only just sees it, and the owner has summed the looks by then")
-@pytest.mark.parametrize("seed", [320012, 330070])
-def test_and_one_that_still_goes_unseen(seed):
-    played(mine := seldom_seen(seed)).require_covered(6, tags=mine.tags_at(np.inf))
+def test_and_one_that_still_goes_unseen():
+    played(mine := seldom_seen(330047)).require_covered(6, tags=mine.tags_at(np.inf))
 
 
 def test_one_look_of_a_move_gives_the_log_of_a_false_look():

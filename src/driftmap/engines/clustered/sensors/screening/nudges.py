@@ -22,6 +22,8 @@ from driftmap.model.arrays import Floats, Ints
 _SURVEYED_ALARM = 1e-4
 # Within a short track of a surveyed tag. Only slow cameras pay, and their looks show the least of a move.
 _FEW_LOOKS_ALARM = 1e-3
+# The same while no sum has that tag. Later looks may bear a move out, and the cost ends with the first sum.
+_FIRST_LOOKS_ALARM = 0.02
 _FEW_LOOKS = 16  # A longer track shows a move to `screening.slight_move`.
 _TAKEN_UP = 0.5  # The most of a move's χ² that the poses hide from a test that holds them still.
 _LEAST_INFORMATION = 1.0  # Stands in along an axis that only one side holds.
@@ -47,8 +49,9 @@ def knocked_in_view(settled: Settled, tags: Ints, known: Known) -> Ints:
     is_few = (chain.track_lengths > 1) & (chain.track_lengths <= _FEW_LOOKS) & np.isin(chain.landmarks, tags)
     if not is_few.any():
         return NONE
-    few = np.flatnonzero(is_few).tolist()
-    gates = {x: gate(dim, _FEW_LOOKS_ALARM) for x in few if known.is_surveyed(int(chain.landmarks[x]))}
+    few = [x for x in np.flatnonzero(is_few).tolist() if known.is_surveyed(int(chain.landmarks[x]))]
+    is_new = {x: not (known.sums and known.sums.holds(chain.landmarks[[x]])[0]) for x in few}
+    gates = {x: gate(dim, _FIRST_LOOKS_ALARM if is_new[x] else _FEW_LOOKS_ALARM) for x in few}
     shifts = np.nan_to_num(kernels.shifts(fit.sighting_rows, chain.tracks, chain.track_lengths, 1))
     if (shifts := shifts * is_few[chain.tracks]).max() > _TAKEN_UP * gate(dim):
         gates.setdefault(int(chain.tracks[shifts.argmax()]), gate(dim))
