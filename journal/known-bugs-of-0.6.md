@@ -98,7 +98,20 @@ The tables above are as the first pass left them. This one took each open remain
 | the COSMO-Bench log | 4 and 3 | S | it still holds 67%. The oracle had dropped the log's correlations | the same |
 | radio beacons | 1 | | **open:** one drive in 30 ends in another minimum | [bug](bugs/bug-beacons-blamed-a-sound-log.md) |
 
-Two more wrong means were met, both older than this pass, and are **open:** [a slight drag under a long lever](bugs/bug-drag-under-a-lever.md), at 10.1 mm, and [a long dead end with long steps](trodden-ground.md), at 16.8 mm.
+Two more wrong means were met, both older than this pass: a slight drag under a long lever, at 10.1 mm, and a long dead end with long steps, at 16.8 mm.
+
+## The third pass
+
+It took those two, and four remainders of the second pass. All six are of way 1, at least in part, and had no checker. Fresh seeds were tried for the dead end, the survey and the beacons, and each of those still has a miss.
+
+| remainder | way | what is left | story |
+| --- | --- | --- | --- |
+| a drag under a lever | 1 | | [bug](bugs/bug-drag-under-a-lever.md) |
+| a long dead end | 1 in part | **open:** 12.6 mm where the sigma is 12 m, from a run's first piece | [bug](bugs/bug-long-dead-end.md) |
+| level | 1 in part | The lower factor is back at 0.75. **Open:** closures between two other robots, 1.3 mm too low | [bug](bugs/bug-level-a-little-low.md) |
+| size | 1 | | [strain](strained-ground.md) |
+| survey | 1 in part | **open:** one of the four moves, by 23 sigma. A central solver sees it, so it is not way 3 | [nudges](nudged-tags.md) |
+| radio beacons | 1 | **open, new:** one drive in 100 has a beacon 19 sigma off, on its arc | [bug](bugs/bug-beacons-blamed-a-sound-log.md) |
 
 ## What went wrong in landing them
 

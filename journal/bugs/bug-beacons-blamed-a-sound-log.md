@@ -21,6 +21,11 @@ What is left covers the mirror images, and the audit passes it.
 
 **A truth for it.** We took the recording's steps as true, hung its beacons on drawn bearings, and measured again. In 30 such drives the worst beacon is 3.6 sigma off, and the worst pose 3.3.
 
-**Left.** In one of those 30, robot and audit end in different minima, 69 m apart, as they did before. The robot's error bars hold the truth.
+**Another minimum.** In one of those 30 (seed 13), robot and audit ended 69 m apart, and the audit's χ² was lower by 2.3. Three beacons had to change sides together.
+One of the three falls back if it is flipped alone, so it did not count as tied, and no set of tied beacons had it. Among up to five such beacons, of which two tie, every set is now tried. No set is tried twice from one start, which pays for that.
+Among more beacons the search is still only over those that tie, and over rows of them.
+
+**Left.** Of seeds 0 to 99, two fail, as they did before that change. In 79 robot and audit agree, and every flip falls back to one minimum. A beacon is 33 m round its arc of 24 m radius, which is four of its sigmas along the arc, but 19 of its ellipse's.
+In 65 the robot has a lower minimum than the audit's first, and poses 1.84 times as wide as the batch's. Neither was traced further.
 
 **Tests.** `test_a_short_drive_among_unsurveyed_beacons_passes_the_audit` and the next.

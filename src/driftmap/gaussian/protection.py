@@ -128,7 +128,7 @@ class Protection:
 
 
 def _beyond_conditionals(holds: Floats, spread: Floats) -> Floats:
-    """How closures hold one robot's strains, less what its conditionals carry: up to a share along each axis."""
+    """How closures hold one robot's strains, less the share along each axis that conditionals carry."""
     variances, axes = np.linalg.eigh(spread)
     root = axes * np.sqrt(variances.clip(0))
     shares, axes = np.linalg.eigh(root.T @ holds @ root)

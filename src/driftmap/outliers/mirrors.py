@@ -30,6 +30,7 @@ from driftmap.outliers.structure.trilateration import APART_M, rough_ends
 # Solves; and solves times their claims and nodes. Beyond that, a side stays as odometry alone chose it.
 _MOST_SOLVES, _MOST_WORK = 64, 200_000
 _MOST_SHAPES = 16  # Two frames have four pairs of sides for a straight wall, and for any loose tag on it.
+_FEW = 5  # Among so few, one that ties only together with others is tried too.
 _HOPELESS = 100.0  # In gates: the χ² of a mirror image that no bending of the path would redeem.
 _ROUNDING = 1e-4  # In χ².
 
@@ -189,13 +190,15 @@ class _Sides:
         """All the nodes, each alone, and then the other sets. A gain starts it again."""
         start = None
         while start is not self._best:
-            start = self._best
+            start, tried = self._best, {frozenset(nodes)}
             yield from [nodes] * (len(nodes) > 1)
             yield from ([node] for node in nodes)
             for some in self._sets(nodes, [node for node in nodes if excess[node] < self._tie]):
                 if start is not self._best:
                     break
-                yield some
+                if frozenset(some) not in tried:
+                    tried.add(frozenset(some))
+                    yield some
 
     def _sets(self, nodes: list[int], tied: list[int]) -> Iterator[list[int]]:
         """All that tie singly; all before or beyond a point of the path; and ever larger sets that tie.
@@ -207,7 +210,8 @@ class _Sides:
         row = sorted(nodes, key=lambda node: problem.anchor[problem.end_claim[self._ends[node]]].min())
         for cut in range(1, len(row)):
             yield from (some for some in (row[:cut], row[cut:]) if len(some) > 1)
-        yield from ([*some] for size in range(2, len(tied)) for some in combinations(tied, size))
+        pool = nodes if len(tied) > 1 and len(nodes) <= _FEW else tied
+        yield from ([*some] for size in range(2, len(pool)) for some in combinations(pool, size))
 
     def _is_open(self, node: int, excess: dict[int, float]) -> bool:
         is_disputed = self._problem.keys.ids_of(ints([node]))[0] in self._best.disputed
