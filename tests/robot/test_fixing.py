@@ -34,3 +34,14 @@ def test_solves_take_their_share_and_each_caller_gets_one_that_began_after_it_as
     with asyncio.Runner(loop_factory=LeapingLoop) as runner:
         runner.run(call_together())
     assert sum(solves) / SECONDS == pytest.approx(share, abs=0.02)
+
+
+def test_a_caller_that_the_solve_under_way_serves_waits_for_no_other():
+    async def call_twice():
+        fixing = Fixing(lambda: asyncio.sleep(SOLVE_S, "pose"), lambda: 0.0)
+        fixing.refresh()
+        await asyncio.sleep(SOLVE_S / 2)
+        return await fixing.solved(lambda: True), asyncio.get_running_loop().time()
+
+    with asyncio.Runner(loop_factory=LeapingLoop) as runner:
+        assert runner.run(call_twice()) == (None, pytest.approx(SOLVE_S, abs=0.01))

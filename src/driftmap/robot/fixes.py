@@ -62,6 +62,9 @@ class Fix(NamedTuple):
     wanted: Wanted
     surroundings: Surroundings | None  # The same tags with their correlations, if any are wanted.
     is_plain: bool  # Whether the robot's camera and its newest steps are in no doubt.
+    are_tags_checked: (
+        bool  # As `is_checked`, for those tags from the pose. A whole dead end may swing as one.
+    )
 
 
 def fix_of(engine: Engine, robot: int, pose: int | None, seq: int, handover: int, wanted: Wanted) -> Fix:
@@ -84,7 +87,9 @@ def fix_of(engine: Engine, robot: int, pose: int | None, seq: int, handover: int
     mapped = frozenset(tags.ids.tolist())
     is_plain = bool(surroundings) and _has_sound_camera(provenance, robot)
     is_plain = is_plain and not getattr(engine, "doubts_newest_pose", lambda: False)()
-    rest = is_torn, is_checked, wanted, surroundings, is_plain
+    levels_m = None if is_torn or not surroundings else surroundings.each.protection_m
+    are_tags_checked = levels_m is not None and bool(levels_m.max() < _CHECKED_M)
+    rest = is_torn, is_checked, wanted, surroundings, is_plain, are_tags_checked
     return Fix(seq, handover, estimate, provenance, mapped, near, rejected, *rest)
 
 

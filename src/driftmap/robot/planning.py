@@ -18,7 +18,7 @@ Asking = Callable[[int | None], NearbyQuery | RelativeQuery]  # Given the id of 
 def quick_answer(front: Front, asking: Asking, solved: Reckoned | None = None) -> Answer | None:
     """`solved` is by a fix that the caller has waited for. That serves if more news has come since."""
     front.reckoner.want(asking(front.newest_pose).wanted)
-    for found in filter(None, (front.reckoned(), solved)):
+    for found in filter(None, (front.reckoned(of_pose=False), solved)):
         if body := _body(found.surroundings, asking):
             staleness = {"reckoned_s": found.reckoned_s, "unsolved_news": found.unsolved_news}
             return Answer(

@@ -92,17 +92,17 @@ class Reckoner:
         self.last_fix = fix
         return Reckoned(fix.estimate, fix.provenance, 0.0, self.unweighed.has_any_for(fix), fix.surroundings)
 
-    def at(self, seq: int, latest: Provenance) -> Reckoned | None:
+    def at(self, seq: int, latest: Provenance, of_pose: bool = True) -> Reckoned | None:
         """The newest pose as of that `seq`, which never goes back. None if that takes a new fix.
 
-        `latest` is of the last solve, whatever that was for.
+        `latest` is of the last solve, whatever that was for. If not `of_pose`, only its tags hold.
         """
-        found, self._asked = self._reckoned(seq, latest), seq
+        found, self._asked = self._reckoned(seq, latest, of_pose), seq
         return found
 
-    def _reckoned(self, seq: int, latest: Provenance) -> Reckoned | None:
+    def _reckoned(self, seq: int, latest: Provenance, of_pose: bool) -> Reckoned | None:
         fix = self._fix
-        if fix is None or self.unweighed.may_overturn(fix, self._admitted.robot):
+        if fix is None or self.unweighed.may_overturn(fix, self._admitted.robot, of_pose):
             return None
         if not _covers_alike(fix.provenance, latest):
             return None

@@ -80,11 +80,11 @@ class Surroundings:
         return cls(group, robot, pose, ids, means, plain, *rest)
 
     def landmarks_from(self, origin: int, within_m: float) -> Estimates:
-        beyond_m = np.linalg.norm(self._each.means, axis=1) - within_m
-        widths_m = (COVERED * np.einsum("nii->n", self._each.covariances)) ** 0.5
+        beyond_m = np.linalg.norm(self.each.means, axis=1) - within_m
+        widths_m = (COVERED * np.einsum("nii->n", self.each.covariances)) ** 0.5
         if within_m >= self.whole_m or np.any((beyond_m > 0) & (np.maximum(beyond_m, _WIDE_M) < widths_m)):
             raise NeedsSolve("tags that the fix lacks, or that may have a second place here")
-        return self._each.where(beyond_m <= 0)
+        return self.each.where(beyond_m <= 0)
 
     def joint(self, landmarks: Sequence[int], poses: Sequence[int], origin: int | None) -> ProtectedJoint:
         if not (places := {tag: at for at, tag in enumerate(self.ids.tolist())}).keys() >= {*landmarks}:
@@ -104,7 +104,7 @@ class Surroundings:
         )
 
     @cached_property
-    def _each(self) -> Estimates:
+    def each(self) -> Estimates:
         return self.joint((ids := np.sort(self.ids)).tolist(), [], self.pose).each(ids)
 
     def after(self, seen: Seen, placed: Callable[[int], Placed]) -> "Surroundings":

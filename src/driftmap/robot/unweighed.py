@@ -49,8 +49,9 @@ class Unweighed:
     def has_any_for(self, fix: Fix) -> bool:
         return fix.handover < max(self.first_informed, self._news[-1].handover if self._news else 0)
 
-    def may_overturn(self, fix: Fix, robot: int) -> bool:
-        if fix.handover < self.first_informed or not fix.is_checked:
+    def may_overturn(self, fix: Fix, robot: int, of_pose: bool) -> bool:
+        """Its pose, or else the tags as seen from that."""
+        if fix.handover < self.first_informed or not (fix.is_checked if of_pose else fix.are_tags_checked):
             return self.has_any_for(fix)
         named = (named_in(news.raw) for news in self._news if news.raw and news.handover > fix.handover)
         return any({robot, MINE[0]} & robots or not tags.isdisjoint(fix.near) for robots, tags in named)

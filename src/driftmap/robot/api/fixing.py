@@ -22,8 +22,12 @@ class Fixing:
         self._next: asyncio.Task[Reckoned] | None = None  # It has not begun its solve.
         self._awaited_from_s = self._background_from_s = -math.inf
 
-    async def solved(self) -> Reckoned:
-        """The pose by a solve that begins after this call."""
+    async def solved(self, is_served: Callable[[], object] = lambda: False) -> Reckoned | None:
+        """The pose by a solve that begins after this call. None if the one under way will do."""
+        if under_way := self._tasks - {self._next}:
+            await asyncio.wait(under_way)
+            if is_served():
+                return None
         return await asyncio.shield(self._next or self._start(is_awaited=True))
 
     def refresh(self) -> None:

@@ -9,7 +9,8 @@ import pytest
 from scipy.linalg import eigvalsh
 
 from driftmap.model.measurements import Odometry, Sighting
-from driftmap.robot.planning import may_take_a_fix, quick_answer
+from driftmap.model.messages import Change, SumNews
+from driftmap.robot.planning import quick_answer
 from driftmap.robot.queries import NearbyQuery, Place, RelativeQuery
 from tests.engines.clustered.fleet.mixed_logs import HZ, Log, healthy_log, mixed_logs
 from tests.engines.clustered.fleet.test_every_route import turns
@@ -21,10 +22,9 @@ def quick_and_full(table, asking=NEARBY):
     """The first is None if it took a solve."""
     robot = table.robot(0)
     answer = quick_answer(robot.front, asking)
-    robot.pose(table.now_s, table.now_s) if robot.front.reckoned() else robot.fix()
-    if not answer and may_take_a_fix(robot.front, asking):
-        robot.fix()
     quick = answer and json.loads(answer.to_json(table.now_s, table.now_s))
+    if not quick or quick["reckoned_s"] >= 1 or quick["unsolved_news"]:
+        robot.fix()
     return quick, quick and json.loads(table.query(0, asking(robot.front.newest_pose)))
 
 
@@ -97,3 +97,14 @@ def test_a_long_gap_in_the_log_leaves_the_pose_sharp():
     for m in log:
         m.t += 170.0 * (m.t > 3.3)
     assert max(table.pose(0).covariance[2][2] for table in turns({0: log})) < 0.01**2
+
+
+def test_a_peers_news_holds_up_a_pose_that_nothing_checks_but_not_the_tags_around_it():
+    for table in turns({0: healthy_log(7, 2, 40)}):
+        quick_and_full(table)
+    (robot := table.robot(0)).fix()
+    robot.front.reckoner.hear(Change([], []), [SumNews(1, 1, (b"news",))], ())
+    pose, tags = (
+        robot.front.reckoner.at(robot.front.acknowledged, robot.front.provenance, x) for x in (True, False)
+    )
+    assert not pose and tags.unsolved_news and tags.surroundings
