@@ -41,6 +41,29 @@ That is a six-sigma event, which should go to the judge. At two sigmas a look, t
 
 Moving every cut away from leaving tags would prevent the first kind, but it changes every frozen schedule, and does nothing for the second.
 
+### On stretches that it was not made for
+
+400 robots (`8-hours`, seed 58211) ran without the halving. At minute 158 one held 4,980 raw records, and gained 19 a minute.
+
+| | records |
+| --- | --- |
+| priors and surveys | 530 |
+| raw pieces: 19 stretches, and 198 lone steps | 756 |
+| closures promoted on raw path | 486 |
+| closures promoted elsewhere: 277 in the first 20 minutes, and then 31 to 73 in each 20 | 615 |
+| closures beside a robot's first poses | 35 |
+| conditionals | 2,529 |
+
+Fifteen of the stretches were played again alone, against that robot's sums, with the halving.
+
+| stretches | what happened |
+| --- | --- |
+| 10 | A tag with 3 to 12 looks at one end would not stay put. Nine are now summed whole. The tenth kept 9 poses raw, where the replay forces the old end on every later piece |
+| 1 | A false alarm for a tag that has moved. It stays raw |
+| 4 | They passed at once. Two are long, from minutes 6 to 11, and have 332 of the pieces; the map was probably too loose there |
+
+So the closures on raw path should fall by well over half. That is inferred: no long shift has run with it.
+
 ## A restart of the whole fleet tripled the sums
 
 400 robots were stopped and resumed in minute 65. Their sums went from 386 to 1,450, and were still 1,170 fifteen minutes later.
@@ -74,6 +97,8 @@ The budget's line for `sensors` blamed its growth on an index of the log. Of 63 
 
 ## What is left
 
+- Among 400 robots, closures that are too strong for a term still add about 8 records a minute in hour 3, with their pins. Many are bursts between two robots that meet, or lie near an earlier pin. Why old ground doesn't end them was not traced.
 - Closures beside a prior, too strong ones and those on raw path still come, ever more slowly: three robots had promoted 9, 14, 17, 19 and 21 after each half hour.
 - Path that was raw because the map was loose on the first pass goes on drawing closures. Two robots in 1,200 m had 12 such pieces, and 622 records after 164 minutes.
+- CPU in mid-shift is where it was. In 12,485 samples of 400 robots, own path had 14%, increments 9%, solves 9%, closures 7%, thinning the sums 4% and reviewing retained records 3%. Nothing in that is near the half that 20 ms would need.
 - The accounts of the sums grow with every visit. In hour 1 of 400 robots they had 44,000 ranges and 39,000 needs.

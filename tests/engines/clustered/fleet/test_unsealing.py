@@ -43,6 +43,8 @@ def test_even_while_a_robot_is_away_with_its_records_which_loses_nothing_by_that
     """A large fleet always has a robot away."""
     table = restarted_beside_one_peer()
     table.isolate(2)
+    table.run_until(170.0)
+    assert sealed(table)
     table.run_until(300.0)
     assert not sealed(table)
     assert_nothing_is_lost(list(moments(table, 2, 0, seed=1)))
