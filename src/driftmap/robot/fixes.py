@@ -62,9 +62,7 @@ class Fix(NamedTuple):
     wanted: Wanted
     surroundings: Surroundings | None  # The same tags with their correlations, if any are wanted.
     is_plain: bool  # Whether the robot's camera and its newest steps are in no doubt.
-    are_tags_checked: (
-        bool  # As `is_checked`, for those tags from the pose. A whole dead end may swing as one.
-    )
+    are_tags_checked: bool  # The same, or else for the wanted tags from the pose: a dead end swings as one.
 
 
 def fix_of(engine: Engine, robot: int, pose: int | None, seq: int, handover: int, wanted: Wanted) -> Fix:
@@ -87,10 +85,16 @@ def fix_of(engine: Engine, robot: int, pose: int | None, seq: int, handover: int
     mapped = frozenset(tags.ids.tolist())
     is_plain = bool(surroundings) and _has_sound_camera(provenance, robot)
     is_plain = is_plain and not getattr(engine, "doubts_newest_pose", lambda: False)()
-    levels_m = None if is_torn or not surroundings else surroundings.each.protection_m
-    are_tags_checked = levels_m is not None and bool(levels_m.max() < _CHECKED_M)
+    are_tags_checked = is_checked or (not is_torn and _are_checked(surroundings, wanted))
     rest = is_torn, is_checked, wanted, surroundings, is_plain, are_tags_checked
     return Fix(seq, handover, estimate, provenance, mapped, near, rejected, *rest)
+
+
+def _are_checked(surroundings: Surroundings | None, wanted: Wanted) -> bool:
+    if not surroundings or (tags := surroundings.each).protection_m is None:
+        return False
+    is_wanted = (np.linalg.norm(tags.means, axis=1) <= wanted.within_m) | np.isin(tags.ids, wanted.tags)
+    return bool(tags.protection_m.max(where=is_wanted, initial=0.0) < _CHECKED_M)
 
 
 def _has_sound_camera(provenance: Provenance, robot: int) -> bool:
