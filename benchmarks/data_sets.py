@@ -1,6 +1,6 @@
 """Runs every public set with real robot processes over 100 kbps links, and prints Markdown tables.
 
-Run: python benchmarks/data_sets.py DATA_FOLDER [PART_OF_A_NAME ...] [--jobs 4] [--keep DIR]
+Run: python benchmarks/data_sets.py DATA_FOLDER [PART_OF_A_NAME ...] [--jobs 4] [--limit 300] [--keep DIR]
 Every set gets the same command, `driftmap run PATH`. A log with times is replayed faster than life.
 """
 
@@ -74,11 +74,15 @@ TRUTH = (
 )
 
 
-def run(path: Path, out: Path, *options: str) -> Report | None:
-    """None if the run left no report. What it printed is kept beside its folder."""
+def run(path: Path, out: Path, *options: str, limit_s: float | None = None) -> Report | None:
+    """None if the run left no report within the limit. What it printed is kept beside its folder."""
     command = [sys.executable, "-m", "driftmap", "run", str(path), "--out", str(out), "--overwrite", *options]
-    with out.with_suffix(".log").open("w") as log:
-        subprocess.run(command, stdout=log, stderr=log, check=False)
+    with out.with_suffix(".log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as fleet:
+        try:
+            fleet.wait(limit_s)
+        except subprocess.TimeoutExpired:
+            print(f"{out.name} was stopped after {limit_s:g} s", flush=True)
+            fleet.terminate()
     return report_in(out)
 
 
@@ -174,6 +178,7 @@ def main() -> None:
     parser.add_argument("data", type=Path)
     parser.add_argument("names", nargs="*", help="run only the sets whose paths hold one of these")
     parser.add_argument("--jobs", type=int, default=1, help="fleets to run at once")
+    parser.add_argument("--limit", type=float, help="seconds after which a run is stopped, with no report")
     parser.add_argument("--keep", type=Path, help="leave the runs here, and reuse those that are there")
     arguments = parser.parse_args()
     chosen = [s for s in SETS if any(name in s.path for name in arguments.names or [""])]
@@ -182,8 +187,9 @@ def main() -> None:
         runs.mkdir(parents=True, exist_ok=True)
 
         def report_of(public: PublicSet) -> Report | None:
-            out, speed = runs / public.name, str(SPEED if public.timed else 1)
-            return report_in(out) or run(arguments.data / public.path, out, "--speed", speed)
+            path, out = arguments.data / public.path, runs / public.name
+            speed = str(SPEED if public.timed else 1)
+            return report_in(out) or run(path, out, "--speed", speed, limit_s=arguments.limit)
 
         done = list(zip(chosen, pool.map(report_of, chosen), strict=True))
         print_table(SETTLING, (settling_row(public, report) for public, report in done))
