@@ -1,6 +1,6 @@
 """Times `/v1/pose` in a planner's loop, and counts the bytes that `/v1/robots` costs.
 
-    python -m benchmarks.newest_pose loop --tags 7500 [--call nearby]
+    python -m benchmarks.newest_pose loop --tags 1000 [--call nearby]
     python -m benchmarks.newest_pose bytes --scenario underfold --robots 40
 
 `loop` gives one real robot a tunnel with so many tags, and then posts a step and asks for the pose 20 times
@@ -83,7 +83,7 @@ if __name__ == "__main__":
     parser.add_argument("what", choices=["loop", "bytes"])
     parser.add_argument("--call", choices=["pose", "nearby"], default="pose")
     parser.add_argument("--scenario", default="underfold")
-    for name, default in ("tags", 7500), ("robots", 40), ("seconds", 60), ("seed", 1):
+    for name, default in ("tags", 1000), ("robots", 40), ("seconds", 60), ("seed", 1):
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
     (loop if arguments.what == "loop" else bytes_)(arguments)

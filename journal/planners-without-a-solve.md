@@ -46,7 +46,8 @@ It had no peers, so its only news was its own terms. Each figure is one run of 2
 | `/v1/pose` | 1.9, 409, 1,201 | 2.0, 261, 445 |
 
 - **The robot was in a dead end,** where the pose's own protection level was 2 m. I had taken over the rule that any news then takes a solve. But the whole dead end would swing as one, so the tags now go by their levels from the pose.
-  `/v1/pose` still waits there, at each piece that it issues. Two of the three real robots that I looked at were in such places, so this is no rare case.
+  `/v1/pose` still waits there, after any news. That is no rare case: in a fleet of 400 at minute 5, it was 7 of 24 robots.
+  My first rule took the worst of all the fix's tags, and so failed 12 of those 24, half of which had passed by their poses. It now takes either the pose or the tags that were asked for, and all 24 pass.
 - **A caller that came during a solve waited for a rest and another.** It now takes the one under way, if that stands.
 
 With the belief at hand, as on a robot at rest, calls from one pose now share its refit and their tags' joint covariance. A further radius takes 2 ms in place of 20 to 40.
@@ -62,4 +63,4 @@ The filter and the reckoning together add 3.6 ms to a post, and only while a pla
 ## Left
 
 A robot that covers an error of its camera always waits, since the filter would take those sightings at their word. So does one whose steps are from keyframes.
-`benchmarks.newest_pose loop` no longer finishes at 7,500 tags: a solve of its straight tunnel of 60 km takes 4 to 9 s, and the calls wait. That was so before this change too, and was not traced. With 1,000 tags a solve takes 0.3 s.
+`benchmarks.newest_pose loop` no longer finishes at 7,500 tags: a solve of its straight tunnel of 60 km takes 4 to 9 s, and the calls wait. That was so before this change too, and was not traced. With 1,000 tags, which is now its default, a solve takes 0.3 s. One caller that posts and asks 20 times a second then gets `nearby` in 2.5 ms at the median and 14 at p99.

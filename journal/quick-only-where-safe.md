@@ -81,5 +81,5 @@ Sums, terms and conditionals pass unread, and the front decodes a raw record onl
 As a check, eight robots ran `outliers`, `levels`, `tight-closures` and `lost-start` on four fresh seeds each, with 500 calls at 10 Hz. Each of the 572 answers that lacked news was held against a full solve.
 None was 4 sigma off or 5% too narrow. In those runs 1% of the calls waited, and 3% with a lost start.
 
-**Not built: `/v1/nearby` and `/v1/relative` without a solve.** The fix has the tags as seen from its pose, and their protection levels would stay valid under dead reckoning. But a gyro bias of 0.1°/s for 5 s is 0.44 m at 50 m, where a solve gives centimetres.
+**Not built then: `/v1/nearby` and `/v1/relative` without a solve,** which [came later](planners-without-a-solve.md). The fix has the tags as seen from its pose, and their protection levels would stay valid under dead reckoning. But a gyro bias of 0.1°/s for 5 s is 0.44 m at 50 m, where a solve gives centimetres.
 So it needs a filter over the pose and the tags. A trial of one took 1.2 ms, within 1 mm of a solve, in 2D and for sound sensors only. Its protection levels fell to 0.81 of the solve's.
