@@ -4,11 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire.topics import subject_of
+from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
 from driftmap.keyframes.folding import Folder
 from driftmap.model.measurements import Odometry
 from tests.engines.clustered.drives import drive
-from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.table import Table, logs_in, renumbered
 from tests.engines.clustered.owner import with_prior
 
 
@@ -43,3 +46,11 @@ def test_steps_from_keyframes_leave_few_records():
     table = Table({0: renumbered(Folder(0).take(with_prior(2, log), is_paused=True))}).rest()
     assert table.findings()[0].worst_m < 0.003
     assert (count := table.total("raw_records")) < 30, f"{count} records for 150 poses"
+
+
+def test_keyframes_at_a_turn_on_the_spot_leave_no_raw_path():
+    settings = {"duration_s": 100, "mine.length_m": 60, "rates.keyframe_m": 1, "rates.closures_per_min": 0}
+    table = Table(logs_in(open_source("shift", robots=2, seed=1, overrides=settings)))
+    table.run_until(99.0)
+    assert not any(subject_of(x.topic) is Subject.PIECE for x in table.records)
+    table.rest().assert_exact()

@@ -203,6 +203,15 @@ class Chain:
     def track_lengths(self) -> Ints:
         return np.bincount(self.tracks, minlength=len(self.landmarks))
 
+    @cached_property
+    def looks(self) -> Ints:
+        """By sighting: about the number of its image. A keyframe has many, and one may have an id twice."""
+        order = np.lexsort((self.tracks, self.seen_from))
+        keys, repeats = (self.seen_from * len(self.landmarks) + self.tracks)[order], np.empty_like(order)
+        repeats[order] = np.arange(len(keys)) - keys.searchsorted(keys)
+        images = np.maximum.accumulate(self.seen_from * len(keys) + repeats // 2)
+        return np.cumsum(np.diff(images, prepend=0) > 0, dtype=np.int64)
+
     @property
     def redundancy(self) -> int:
         """How many more numbers were measured than its poses and landmarks can absorb."""

@@ -182,12 +182,13 @@ def grown(
     last: int,
     window_over: Callable[[int, int], tuple[int, Window]],
     faded: float = FADED,
+    looks_per_pose: int = 1,
 ) -> tuple[int, Window]:
     """A window in which the hold of the poses numbered `first..last` fades, and its first pose's number.
 
     `window_over` gives as much of a range as there is: it stops at a pin, or where the path does.
     """
-    before = after = round(_FIRST_MARGINS[group.dim] * np.log(faded) / np.log(FADED))
+    before = after = round(_FIRST_MARGINS[group.dim] * np.log(faded) / np.log(FADED) / looks_per_pose)
     while True:
         start, window = window_over(first - before, last + after)
         left, right = window.reach(first - start, min(last - start, len(window.poses) - 1), faded)

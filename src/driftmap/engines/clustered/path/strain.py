@@ -15,6 +15,7 @@ from scipy.spatial.distance import pdist
 
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.likeness import information
+from driftmap.engines.clustered.path.mapped import Mapped
 from driftmap.gaussian.calibration import WHEELS, Calibration
 from driftmap.model.arrays import Floats, Ints
 
@@ -27,6 +28,7 @@ class Trodden(NamedTuple):
 
     firmness: Callable[[Ints], Floats]  # See `Ground.firmness`.
     places: Callable[[Ints], Floats | None]  # By its last solve.
+    before: Callable[[int], Mapped | None]  # See `Ground.before`.
 
 
 def overstrain(calibration: Calibration, dim: int) -> float:

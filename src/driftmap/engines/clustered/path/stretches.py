@@ -65,7 +65,7 @@ def summed_window(
         chain = with_summed_tilts(store, issued, in_sums(issued, chain, first - start))
         return start, Window.of(chain, surroundings, is_pinned)
 
-    return grown(store.group, first, last, window_over, faded)
+    return grown(store.group, first, last, window_over, faded, store.looks_per_pose(first))
 
 
 def is_in_sums(issued: Issued, chain: Chain) -> Bools:

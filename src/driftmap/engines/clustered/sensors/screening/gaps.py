@@ -23,27 +23,35 @@ from driftmap.model.arrays import Bools, Ints
 TAGGED, BLIND, STANDING, FRINGE, HALTED = range(5)
 _SHORT_FRINGE = 32  # Poses, which hardly bend.
 _LONG_STAND = 128  # Steps. Turning on the spot takes fewer. See journal/stands.md.
+_BRIDGED_M = 8.0  # A bend hides less than this from a forward camera.
 _FIRST_LOOK = 32  # Poses.
 
 
-def kinds(chain: Chain, issued: Issued) -> Ints:
-    """By pose."""
-    found = _by_gaps(chain)
+def kinds(chain: Chain, issued: Issued, is_mapped: bool = False) -> Ints:
+    """By pose. If it `is_mapped`, the map will test a short gap between two tags."""
+    found = _by_gaps(chain, _BRIDGED_M * is_mapped)
     return np.where(found == TAGGED, FRINGE * _closed_stands(chain, issued), found)
 
 
-def _by_gaps(chain: Chain) -> Ints:
-    """A silence is no gap if one half as long comes between two sightings of a tag."""
+def _by_gaps(chain: Chain, bridged_m: float) -> Ints:
+    """A silence is no gap if one half as long comes between two sightings of a tag.
+
+    With `bridged_m`, it is none only if it is shorter than that, and there are tags on both sides.
+    """
     is_gap, places = ~spanned(chain), np.unique(chain.seen_from)
     if not is_gap.any():  # Or there are no steps.
         return np.full(len(chain.poses), TAGGED)
-    usual = np.diff(places)[~is_gap[places[:-1]]].max(initial=0)
+    usual = 0 if bridged_m else np.diff(places)[~is_gap[places[:-1]]].max(initial=0)
+    is_short = np.zeros(len(chain.poses), np.bool_)
     for first, last in runs_in(is_gap):
-        is_gap[first:last] = last - first > 2 * usual
+        length_m = np.linalg.norm(chain.steps.values[first:last, : chain.group.dim], axis=1).sum()
+        is_short[first : last + 1] = length_m < bridged_m
+        is_between = places.min(initial=last) <= first and last <= places.max(initial=first)
+        is_gap[first:last] = last - first > 2 * usual and not (is_short[first] and is_between)
     is_inside = np.append(True, is_gap) & np.append(is_gap, True)
     is_inside[[0, -1]] &= ~np.isin([0, len(is_gap)], places)
     blind = np.select([standing(chain), halted(chain)], [STANDING, HALTED], BLIND)
-    return np.where(is_inside, np.append(blind[:1], blind), FRINGE * _fringes(chain, is_inside))
+    return np.where(is_inside, np.append(blind[:1], blind), FRINGE * _fringes(chain, is_inside & ~is_short))
 
 
 def _closed_stands(chain: Chain, issued: Issued) -> Bools:

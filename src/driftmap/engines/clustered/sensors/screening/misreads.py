@@ -31,7 +31,7 @@ from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.ragged import batches
 from driftmap.model.arrays import Bools, Floats, Ints
 
-_LOOKS = 30  # Poses with sightings, on each side, that a sighting is compared with.
+_LOOKS = 30  # On each side, that a sighting is compared with.
 # Squared distances, in variances. The wider holds if the tracked tag is missing from that look.
 _SAME_SPOT, _IN_ITS_PLACE = 2.0, 10.0
 _MOST_DRIFT_M = 0.1  # Rough odometry widens no spot beyond this, or none would be sharp enough to compare.
@@ -67,9 +67,8 @@ def _pair(one: int, other: int) -> int:
 def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
     """Those that look misread, and those of them that may be true."""
     points, variances = chain.sighted(steered(chain), np.arange(len(chain.sightings)))
-    looks = np.cumsum(np.diff(chain.seen_from, prepend=0) > 0, dtype=np.int64)
     variances = np.maximum(variances, np.minimum(variances + _drifts(chain), _MOST_DRIFT_M**2))
-    hosts = _hosts(np.ascontiguousarray(points), variances, looks, chain.tracks, glimpses(chain))
+    hosts = _hosts(np.ascontiguousarray(points), variances, chain.looks, chain.tracks, glimpses(chain))
     out = hosts >= 0
     may_be_true = np.zeros_like(out)
     is_beside, at = _beside(chain, hosts) if out.any() else out, np.flatnonzero(out)

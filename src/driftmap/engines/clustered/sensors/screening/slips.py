@@ -30,7 +30,7 @@ from driftmap.geometry.group import TINY, times
 from driftmap.model.arrays import Floats, Ints
 
 _NEIGHBOURS = 3  # Steps on each side, which say what the motion was.
-_UNTESTED = 10  # Steps at a chain's end.
+_UNTESTED = 10  # Steps at a chain's end, or looks.
 _CONTEXT = 150  # Poses on each side, by which a skid is tested again.
 _MOST_SPIKES = 2  # Besides leaps. Each costs a fit.
 _REFUTED = 1e-3  # The share of true steps that are lost, among those few that are odd.
@@ -157,7 +157,8 @@ def skids(chain: Chain, open_steps: Ints) -> Ints:
     places = odd_steps(chain, open_steps[open_steps >= len(chain.steps) - _UNTESTED])[:1]
     if not len(places) or _tags_across(chain, int(places[0])) < 2:  # One could have moved.
         return places[:0]
-    return unconfirmed(chain, places)
+    is_tested = np.ptp(chain.looks[chain.seen_from > places[0]]) >= _UNTESTED
+    return places[:0] if is_tested else unconfirmed(chain, places)
 
 
 def unconfirmed(chain: Chain, places: Ints) -> Ints:
