@@ -42,10 +42,17 @@ In a run's minutes 10 to 25 they took 27 to 85 kB.
 | A `Done` that awaits an absent peer is not taken back when that peer returns, since every holder sees that it is out of date | One state fewer for each such robot. In hour 8 that is about 320 states, or 21 kB, if none is replaced on its way. Counted, and not timed |
 | A waiting list of links takes only its own room ahead of the sums. It had let all records go first, so states that were about to be replaced took a quarter of the narrowest cut | The old heal without its closures' terms: 25.2 s to 24.5 |
 | After the stop, offers follow each other after one nap, and not three | The sums are about 1 s sooner at the 17th hop. With the last row, 25.2 and 25.3 s became 24.0 and 24.4, though each of those two runs had one of the losing changes below too |
-| For ten minutes after a third of a large group has left, sums that it took along are not joined | Not measured, as no short run has old sums to join. By the figures above, about 1 to 4 s of a link. Fleets of up to 32 are not affected |
+| For ten minutes after a third of a large group has left, sums of over 1 kB that it took along are not joined | Not measured on old sums, which no short run has. By the figures above, about 1 to 4 s of a link. Fleets of up to 32 are not affected |
 | A join lists no author that the host has already | A third of all names on the disk of hour 6, or 120 kB of an empty disk's fetch |
 
 The third row has a price. Keepers' copies get only the room that is left, and the slowest now takes 11 to 19 s in a heal, where it took 6 or 7.
+
+The rule for joins was tried on 16 robots in virtual time, counted as a large group. These are the bytes of sums that the halves lack of each other, in one run each. I first held back every sum, and chose the 1 kB after seeing the second column.
+
+| the halves part | no rule | every sum waits | those over 1 kB |
+| --- | --- | --- | --- |
+| at second 40, among the first small sums | 9,483 | 11,422 | 9,483 |
+| 25 s after an earlier split of 4 minutes | 10,248 | 9,459 | 9,882 |
 
 ## What lost
 

@@ -291,18 +291,21 @@ def test_the_sums_are_put_in_order_once_for_each_change(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("before", "during", "back_s", "is_known", "due_s"),
+    ("before", "during", "back_s", "is_known", "visits", "due_s"),
     [
-        (400, 200, 300, True, 300),
-        (400, 200, 2000, True, AWAY_S),
-        (400, 200, 300, False, 40),
-        (400, 380, 300, True, 40),
-        (20, 10, 300, True, 40),
+        (400, 200, 300, True, 250, 300),
+        (400, 200, 2000, True, 250, AWAY_S),
+        (400, 200, 300, False, 250, 40),
+        (400, 380, 300, True, 250, 40),
+        (20, 10, 300, True, 250, 40),
+        (400, 200, 300, True, 1, 40),
     ],
-    ids=["until they return", "but not for ever", "unless they lack it", "or are few", "or the fleet is"],
+    ids=["until they return", "not for ever", "unless they lack it", "few left", "small fleet", "small sum"],
 )
-def test_a_sum_is_not_joined_while_robots_that_hold_it_are_away(before, during, back_s, is_known, due_s):
-    holdings, guest = Holdings(0), news_of(1, ((100, 199), ()))
+def test_a_sum_is_not_joined_while_robots_that_hold_it_are_away(
+    before, during, back_s, is_known, visits, due_s
+):
+    holdings, guest = Holdings(0), news_of(1, *(((100 * n, 100 * n + 9), ()) for n in range(1, visits + 1)))
     holdings.add([news_of(2, ((0, 99), ())), *[guest] * is_known])
     custodian = Custodian((0, 0), holdings)
     for now_s in range(0, 1000, 10):
