@@ -1,1 +1,1 @@
-"""A check of the promises from outside, written from the manual. It imports nothing from `driftmap`."""
+"""A check of the promises from outside, written from the manual. Only `keyframes.py` imports `driftmap`."""

@@ -37,7 +37,7 @@ def report(record, judge, most):
     for check, count in sorted(judge.checked.items()):
         print(f"{check:56}{count:9,}{len(judge.wrong[check]):7}{len(judge.late[check]):7}")
     for name, values in sorted(judge.figures.items()):
-        if name.startswith("inside"):
+        if name.startswith(("inside", "share")):
             print(f"{name}: {np.mean(values):.1%}")
         else:
             spread = np.percentile(values, [0, 50, 99, 100], method="nearest")
@@ -72,7 +72,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("out", type=Path)
     parser.add_argument("--dimension", type=int, nargs="+", default=[2, 3], choices=[2, 3])
-    parser.add_argument("--robots", type=int, default=40, help="a multiple of four")
+    parser.add_argument("--robots", type=int, default=40)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--drive", type=float, default=75.0, help="the seconds of each of the two drives")
     parser.add_argument("--base-port", type=int, default=28500)
@@ -81,6 +81,8 @@ def main():
     parser.add_argument("--plant", action="store_true")
     parser.add_argument("--most", type=int, default=5, help="misses to print for each check")
     given, codes = parser.parse_args(), set()
+    if given.robots % 4:
+        parser.error("--robots must be a multiple of four")
     for dimension in given.dimension:
         if not (folder := given.out.resolve() / f"{dimension}d-seed-{given.seed}").exists():
             folder.mkdir(parents=True)

@@ -41,6 +41,8 @@ def _residuals(kind, model, values):
         return of_poses
     if kind == "survey":
         return lambda tag: tag[0] - values
+    if kind == "rotation":
+        return lambda pose: rotations.log(values.swapaxes(1, 2) @ pose[1])
     if kind == "tilt":
         return lambda pose: _wrapped(rotations.roll_and_pitch(pose[1]) - values)
 

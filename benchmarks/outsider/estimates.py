@@ -3,7 +3,7 @@
 import json
 import multiprocessing
 import os
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import NamedTuple
 
 import numpy as np
@@ -67,21 +67,41 @@ def evidence_key(snapshot):
     return json.dumps(snapshot["body"]["evidence"], sort_keys=True)
 
 
+def _without_rotation(m, size):
+    if m.get("model") != "pose":
+        return m
+    return m | {"model": "position", "value": m["value"][:size], "sigma": m["sigma"][:size]}
+
+
+def _rotations_in(record, evidence):
+    """Each measures the rotation of its pose, and a tag's looks share the weight of its survey."""
+    looks = [(robot, record.logs[robot][seq]) for robot, seq in evidence.get("rotations", ())]
+    surveys = {m["landmark"]: m for m in record.logs[0] if m["kind"] == "survey"} if looks else {}
+    counts = Counter(m["landmark"] for _, m in looks)
+    for robot, m in looks:
+        survey = surveys[m["landmark"]]
+        turn = rotations.pose_of(survey["value"])[1] @ rotations.pose_of(m["value"])[1].T
+        sigma = np.hypot(m["sigma"], counts[m["landmark"]] ** 0.5 * np.array(survey["sigma"]))
+        yield (
+            robot,
+            {"kind": "rotation", "pose": m["pose"], "value": turn, "sigma": sigma[record.dimension :]},
+        )
+
+
 def _solve(job):
     record, evidence, wanted = _record, json.loads(job[0]), job[1]
-    rejected, nameless, used, surveys = record.rejected(evidence), record.nameless(evidence), [], set()
-    guesses = {}
+    rejected, nameless, guesses = record.rejected(evidence), record.nameless(evidence), {}
+    used = list(_rotations_in(record, evidence))
     for robot, is_in in record.included(evidence).items():
-        for m in (record.logs[robot][seq] for seq in np.flatnonzero(is_in)):
-            if (track := nameless.get((robot, m["seq"]))) is not None:
-                guesses[TAG, _NAMELESS + track] = record.truth(
-                    (TAG, (m["landmark"] - MISREAD_BY) % len(record.tags))
-                )
+        for seq in np.flatnonzero(is_in).tolist():
+            m = _without_rotation(record.logs[robot][seq], record.dimension)
+            if (track := nameless.get((robot, seq))) is not None:
+                meant = (m["landmark"] - MISREAD_BY) % len(record.tags)
+                guesses[TAG, _NAMELESS + track] = record.truth((TAG, meant))
                 used.append((robot, m | {"landmark": _NAMELESS + track}))
-            elif (robot, m["seq"]) not in rejected and (survey := str(m.get("value"))) not in surveys:
-                surveys |= {survey} if m["kind"] == "survey" else set()
+            elif (robot, seq) not in rejected:
                 used.append((robot, m))
-    if not any(m["kind"] != "start" for _, m in used):
+    if all(m["kind"] == "start" for _, m in used):
         return None
     return Batch(used, lambda key: guesses.get(key) or record.truth(key), wanted)
 

@@ -64,26 +64,44 @@ class Judge:
             if call.get("altered") and status in (200, 409) and record.acknowledged(robot, call) > 0:
                 self._expect("1 a used seq is refused", status == 409, call)
         for call in record.answers("measurements"):
-            if (robot := call["robot"]) != record.bridged and not call.get("is_whole"):
+            if (robot := call["robot"]) not in record.indirect and not call.get("is_whole"):
                 first = int(query_of(call)["from"])
                 count = max(len(call["body"]), record.acknowledged(robot, call) + 1 - first)
                 is_same = call["body"] == record.logs[robot][first : first + count]
                 self._expect("1 the log's end reads back after a start", is_same, call)
-        for robot in (x for x in record.robots if x != record.bridged):
+        for robot in (x for x in record.robots if x not in record.indirect):
             is_same = record.read_back(robot) == record.logs[robot]
             self._expect("1 the whole log reads back", is_same, record.of("get", robot)[-1])
+        for robot in record.keyframed:
+            for before, call in pairwise(x for x in record.of("offer", robot) if x["status"] == 200):
+                said, owed = call["body"].get("resumed", inf), before["body"]["acknowledged"]
+                if said < inf and not record.faults(robot, LOSSES, before["asked"], call["at"]):
+                    self._expect(
+                        "1 so does one to a keyframe poster", said >= owed, call, f"{said}, after {owed}"
+                    )
+            given = [m for each in record.of("made", robot) for m in each["measurements"]]
+            seqs = [m["given_seq"] for m in record.logs[robot] if m["kind"] != "odometry"]
+            is_whole = sorted(seqs) == [m["seq"] for m in given if m["kind"] != "odometry"]
+            self._expect("1 a keyframe poster stores each reading once", is_whole, call)
 
     def _answered(self):
         record = self._record
         for call in (
-            call for call in record.events["get"] + record.events["post"] if not call.get("altered")
+            call
+            for kind in ("get", "post", "offer")
+            for call in record.events[kind]
+            if not call.get("altered")
         ):
             if record.is_excused(call) and call["status"] <= 200:
                 continue
             check = "5 a cut-off robot answers" if record.is_cut_off(call) else "5 a running robot answers"
-            name = "post" if call["event"] == "post" else name_of(call)
+            name = name_of(call) if call["event"] == "get" else call["event"]
             if call["status"] == 200:
                 self.figures[f"seconds for {name}"].append(call["at"] - call["asked"])
+            if call["status"] == 200 and name in QUICK and "rest" not in call:
+                self.figures[f"share of {name} that is reckoned"].append(
+                    call["body"].get("reckoned_s", 0) > 0
+                )
             what = f"{call['status']} {call['body']}"
             if is_slow := call["status"] == -1 or (call["status"] == 504 and "20 s" in what):
                 what = f"silent, with the cores {record.busy(call['asked'], call['at']):.0%} busy"
@@ -94,8 +112,7 @@ class Judge:
     def _may_say(self, call):
         record, robot, status = self._record, call["robot"], call["status"]
         if status == 404 and name_of(call) in ANSWERS:
-            has_none = robot == record.bridged and call["asked"] < self._bridged_answered()
-            return record.is_short(call) or has_none or (robot != record.bridged and self._is_empty(call))
+            return record.is_short(call) or self._is_empty(call)
         if status not in (0, 503):
             return status == 200
         start = record.faults(robot, ["restart"], until=call["at"])[-1]
@@ -105,11 +122,9 @@ class Judge:
         return record.is_excused(call) or not has_started
 
     def _is_empty(self, call):
-        return self._record.acknowledged(call["robot"], call) < 0
-
-    def _bridged_answered(self):
-        own = (x for x in self._record.answers(*QUICK) if x["robot"] == self._record.bridged)
-        return next((x["at"] for x in own), inf)
+        if (robot := call["robot"]) not in self._record.indirect:
+            return self._record.acknowledged(robot, call) < 0
+        return not any(x["robot"] == robot and x["at"] < call["asked"] for x in self._record.answers(*QUICK))
 
     def _evidence(self):
         record, held = self._record, {}
@@ -131,9 +146,10 @@ class Judge:
                 lost = {x: (len(seqs), seqs[0]) for x, seqs in lost.items() if seqs}
                 self._expect("5 it answers from all it has held", not lost, call, f"count, first: {lost}")
             held[robot] = call, included
+            self.figures["share of snapshots that use rotations of tags"].append("rotations" in evidence)
             self._ages(call, included, record.rejected(evidence))
         for call in record.answers(*QUICK):
-            if (robot := call["robot"]) != record.bridged and not record.is_short(call):
+            if (robot := call["robot"]) not in record.indirect and not record.is_short(call):
                 body, owed = call["body"], record.newest_pose(robot, record.acknowledged(robot, call))
                 pose = body.get("id", body.get("origin")) if "id" in body or "origin" in body else None
                 pose = int(body["frame"].rpartition(":")[2]) if pose is None else pose
@@ -141,7 +157,7 @@ class Judge:
 
     def _ages(self, call, included, rejected):
         record, ages = self._record, call["body"]["peer_ages_s"]
-        for peer in (x for x in record.robots if x not in (call["robot"], record.bridged)):
+        for peer in (x for x in record.robots if x != call["robot"] and x not in record.indirect):
             seqs = np.flatnonzero(included[peer])[::-1]
             if (seq := next((x for x in seqs if (peer, x) not in rejected), None)) is None:
                 continue
@@ -201,6 +217,8 @@ class Judge:
 
     def _no_tighter(self, call, stated, least, key):
         ratio, name = eigvalsh(stated, least)[0] ** 0.5, name_of(call)
+        if any(x["frame"] != "mine" for x in call["body"].get("landmarks", ()) if name == "snapshot"):
+            key = f"{key}, beside local frames whose hinges may have two solutions"
         self.figures[f"sigma over the batch's for {name}"].append(ratio)
         self._expect(
             f"3 {name} is no tighter than the batch", ratio >= LEAST_RATIO, call, f"{key}: {ratio:.3f}"
@@ -254,7 +272,11 @@ class Judge:
     def _rests(self):
         record = self._record
         for rest in record.events["rest"]:
-            last = [x for x in record.events["post"] + record.events["fault"] if x["at"] <= rest["at"]]
+            last = [
+                x
+                for x in record.events["post"] + record.events["offer"] + record.events["fault"]
+                if x["at"] <= rest["at"]
+            ]
             for group in rest["groups"]:
                 began = max(x["at"] for x in last if x["robot"] in group)
                 said = (
@@ -269,7 +291,7 @@ class Judge:
                         (self._is_whole if name_of(call) == "snapshot" else self._lists_all)(call, group)
 
     def _owed(self, robot, call):
-        if robot != self._record.bridged:
+        if robot not in self._record.indirect:
             return self._record.acknowledged(robot, call)
         said = (x for x in self._record.answers("status") if x["robot"] == robot)
         return next((x["body"]["acknowledged"] for x in said if x.get("rest") == call["rest"]), -1)

@@ -1,7 +1,8 @@
 """A ring of tunnel with one crowded chamber, and what robots measure there.
 
 The load is uneven. One robot in ten makes five times the poses of the others, and one in five circles the
-chamber, whose few tags get a large share of all sightings. A third of the robots have no prior.
+chamber, whose few tags get a large share of all sightings. A third of the robots have no prior, and sight
+tags' whole poses. One in ten measures each step from a keyframe.
 """
 
 import numpy as np
@@ -10,9 +11,10 @@ from scipy.spatial.transform import Rotation
 
 from benchmarks.outsider import rotations
 
-PER_ROBOT_M, TAG_GAP_M, REACH_M, CHAMBER_M, SURVEY_EVERY = 25.0, 6.0, 9.0, 6.0, 20
+PER_ROBOT_M, TAG_GAP_M, REACH_M, CHAMBER_M, SURVEY_EVERY = 25.0, 6.0, 9.0, 6.0, 10
 STEP, SIGHTING, CLOSURE, PRIOR = (0.002, 0.0005), (0.05, 0.01), (0.05, 0.01), (0.02, 0.002)
-SURVEY_M, TILT_RAD, FALSE_CLOSURES, MISREAD_TAGS = 0.005, 0.01, 0.03, 0.0005
+TILT_RAD, FALSE_CLOSURES, MISREAD_TAGS = 0.01, 0.03, 0.0005
+TAG_POSE, SURVEYED_POSE, FLIPS, KEYFRAME_EVERY = (0.05, 0.05), (0.005, 0.02), 0.05, 5
 MISREAD_BY = 7  # What a misread adds to an id.
 
 
@@ -28,6 +30,10 @@ class Mine:
         plan = np.vstack([plan, chamber])
         heights = self._floor(plan) + draw.uniform(0.5, 3.0, len(plan))
         self.tags = np.c_[plan, heights][:, :dimension]
+        self.facings = rotations.exp(draw.uniform(-1.5, 1.5, (len(plan), 2 * dimension - 3)))
+
+    def has_keyframes(self, robot):
+        return robot % 10 == 3
 
     def is_busy(self, robot):
         return robot % 10 == 0
@@ -74,8 +80,8 @@ class Shift:
         self._mine, self._draw = mine, np.random.default_rng([mine.seed, 1])
         self._times = {x: np.arange(0, seconds, 0.05 if mine.is_busy(x) else 0.25) for x in robots}
         self.poses = {x: mine.poses(x, times) for x, times in self._times.items()}
-        self._keys = [(x, pose) for x in robots for pose in range(len(self._times[x]))]
-        self._passed = KDTree(np.vstack([self.poses[x][0] for x in robots]))
+        self._keys = [(x, pose) for x in robots for pose in range(0, len(self._times[x]), self._every(x))]
+        self._passed = KDTree([self.poses[x][0][pose] for x, pose in self._keys])
         self.false, self.logs = [], {x: [] for x in robots}
         for robot, log in self.logs.items():
             for pose, t in enumerate(self._times[robot].tolist()):
@@ -84,21 +90,28 @@ class Shift:
                         self.false.append((robot, len(log)))
                     log.append({"seq": len(log), "t": t, **fields})
 
+    def _every(self, robot):
+        return KEYFRAME_EVERY if self._mine.has_keyframes(robot) else 1
+
     def _pose(self, robot, pose):
         return tuple(part[pose] for part in self.poses[robot])
 
     def _measured(self, robot, pose, t):
         mine, draw, here = self._mine, self._draw, self._pose(robot, pose)
         if pose:
-            step = rotations.between(self._pose(robot, pose - 1), here)
-            yield {"kind": "odometry", "from": pose - 1, "to": pose, **mine.blurred(step, STEP, draw)}
+            last = pose - 1 - (pose - 1) % self._every(robot)
+            step, noise = (
+                rotations.between(self._pose(robot, last), here),
+                [x * (pose - last) ** 0.5 for x in STEP],
+            )
+            yield {"kind": "odometry", "from": last, "to": pose, **mine.blurred(step, noise, draw)}
         elif robot % 3 == 2:
             yield {"kind": "start", "pose": 0}
         else:
             yield {"kind": "pose_prior", "pose": 0, **mine.blurred(here, PRIOR, draw)}
         for tag in range(0, len(mine.tags), SURVEY_EVERY) if robot == pose == 0 else ():
-            value, sigma = draw.normal(mine.tags[tag], SURVEY_M).tolist(), [SURVEY_M] * mine.dimension
-            yield {"kind": "survey", "landmark": tag, "value": value, "sigma": sigma}
+            fields = mine.blurred((mine.tags[tag], mine.facings[tag]), SURVEYED_POSE, draw)
+            yield {"kind": "survey", "landmark": tag, "model": "pose", **fields}
         for tag in mine.in_view(here[0]):
             yield {"kind": "sighting", "pose": pose, **self._sighting(robot, here, tag)}
         if mine.dimension == 3 and robot % 2 and pose % 4 == 0:
@@ -117,6 +130,10 @@ class Shift:
         mine, draw = self._mine, self._draw
         seen, is_false = rotations.into(here[1], mine.tags[tag] - here[0]), draw.random() < MISREAD_TAGS
         fields = {"landmark": (tag + MISREAD_BY) % len(mine.tags) if is_false else tag, "is_false": is_false}
+        if robot % 3 == 2:
+            flip = rotations.exp(np.full(2 * mine.dimension - 3, 0.6 * (draw.random() < FLIPS)))
+            pose = seen, here[1].T @ mine.facings[tag] @ flip
+            return {**fields, "model": "pose", **mine.blurred(pose, TAG_POSE, draw)}
         if robot % 4 == 3 or np.hypot(*seen[:2]) < 1:
             sigma, fields["model"] = [SIGHTING[0]] * mine.dimension, "position"
         else:

@@ -74,6 +74,12 @@ PLANTS = {
         _last(x, "get", "measurements", robot=1, body=bool)["body"][0], "t", 1e-3
     ),
     "1 nothing is used before it is posted": lambda x: _add(_evidence(x, "split")["included"]["2"][-1], 1, 1),
+    "1 so does one to a keyframe poster": lambda x: _last(x, "offer", body=lambda y: "resumed" in y)[
+        "body"
+    ].update(resumed=0),
+    "1 a keyframe poster stores each reading once": lambda x: _add(
+        _last(x, "get", "measurements", robot=3, body=bool)["body"][-1], "given_seq", -1
+    ),
     "2 no measurement is named twice": lambda x: _evidence(x)["included"]["2"].insert(0, [0, 0]),
     "2 a replay or a restart changes no evidence": lambda x: _evidence(x, "replayed")["rejected"].append(
         [2, 5]

@@ -41,6 +41,13 @@ class Record:
         self.dimension = self.tags.shape[1]
         self._poses = {int(x): rotations.pose_of(values) for x, values in truth["poses"].items()}
         self.logs = {x: [m for each in self.of("made", x) for m in each["measurements"]] for x in self.robots}
+        self.keyframed = truth.get("keyframed", [])
+        self.indirect = {*self.keyframed, self.bridged}  # Their clients number and change what they post.
+        for robot in self.keyframed:
+            false = {seq for x, seq in self.false if x == robot}
+            self.false -= {(robot, seq) for seq in false}
+            self.logs[robot] = self.read_back(robot)
+            self.false |= {(robot, m["seq"]) for m in self.logs[robot] if m.get("given_seq") in false}
         if self.bridged is not None:
             self.logs[self.bridged] = log = self.read_back(self.bridged)
             times = {m.get("to", m.get("pose")): m["t"] for m in log if m["kind"] in ("start", "odometry")}
@@ -108,14 +115,15 @@ class Record:
         return -1 if self.faults(robot, LOSSES, last["asked"], call["at"]) else last["body"]["acknowledged"]
 
     def sent(self, robot, by):
-        if robot == self.bridged:
-            return bisect(self._bridged_made, by) - 1
+        if robot in self.indirect:
+            return bisect(self._made[robot], by) - 1
         posts = self._sent[robot]
         return posts[bisect(posts, (by,)) - 1][1]
 
     @cached_property
-    def _bridged_made(self):
-        return np.maximum.accumulate([self._epoch + m["t"] for m in self.logs[self.bridged]]).tolist()
+    def _made(self):
+        epochs = {x: self._epoch if x == self.bridged else 0 for x in self.indirect - {None}}
+        return {x: np.maximum.accumulate([epochs[x] + m["t"] for m in self.logs[x]]).tolist() for x in epochs}
 
     @cached_property
     def _sent(self):
@@ -128,6 +136,9 @@ class Record:
     def is_short(self, call):
         """Whether the robot may not yet have been given again all that a lost disk had."""
         losses = self.faults(robot := call["robot"], LOSSES, until=call["at"])
+        if losses and robot in self.keyframed:
+            offers = (x for x in self.of("offer", robot) if x["status"] == 200)
+            return not any(losses[-1]["at"] < x["asked"] and x["at"] < call["asked"] for x in offers)
         return bool(losses) and self.acknowledged(robot, call) < self.sent(robot, losses[-1]["at"])
 
     def stored_between(self, robot, seq, by):

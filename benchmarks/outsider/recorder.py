@@ -19,6 +19,7 @@ import aiohttp
 import psutil
 
 from benchmarks.outsider import rotations
+from benchmarks.outsider.keyframes import KeyframeClient
 from benchmarks.outsider.mine import Mine, Shift
 
 FAULTS = "kill", "pause", "isolate", "wipe", "kill", "replay", "old disk", "isolate"
@@ -52,7 +53,6 @@ class Recorder:
             from benchmarks.outsider.vehicle import Vehicle  # It needs the extra `ros`.
 
             self._vehicle = Vehicle(self._mine, self._bridged, domain, folder / "bridge", self._note)
-            self._vehicle.give_surveys(m for m in self._shift.logs[0] if m["kind"] == "survey")
         self._holds = defaultdict(asyncio.Lock)  # No post goes to a robot while its answers are compared.
         self._acknowledged, self._made = dict.fromkeys(self._shift.logs, -1), defaultdict(int)
         self._troubled, self._backups, self._restarts = set(), set(), defaultdict(int)
@@ -109,6 +109,7 @@ class Recorder:
     async def _feed(self, robot):
         """After a failed post or a start it asks where to go on, and reads the log's end back."""
         log, is_sure, restarts = self._shift.logs[robot], False, 0
+        client = self._mine.has_keyframes(robot) and KeyframeClient(self._urls[robot], log)
         await asyncio.sleep(self._draw.uniform(0, POST_GAP_S))
         while True:
             await asyncio.sleep(POST_GAP_S)
@@ -120,6 +121,10 @@ class Recorder:
             if first < self._made[robot]:
                 self._note("made", robot=robot, measurements=log[first : self._made[robot]])
             async with self._holds[robot]:
+                if client:
+                    is_new, restarts = restarts != self._restarts[robot], self._restarts[robot]
+                    await self._offer(robot, client, is_new, driven_s is None)
+                    continue
                 if not is_sure or restarts != self._restarts[robot]:
                     restarts = self._restarts[robot]
                     if not (is_sure := await self._resume(robot)):
@@ -132,6 +137,13 @@ class Recorder:
                         self._acknowledged[robot] = reply["acknowledged"]
                 if is_sure and driven_s and following > 1 and self._draw.random() < 0.01:
                     await self._call(robot, "measurements", [log[1] | {"t": log[1]["t"] + 1}], altered=True)
+
+    async def _offer(self, robot, client, has_restarted, pauses):
+        if has_restarted or self._acknowledged[robot] + 1 < self._made[robot]:
+            asked, made = time.time(), self._made[robot]
+            status, body = await asyncio.to_thread(client.offer, made, has_restarted, pauses)
+            self._note("offer", robot=robot, path="keyframes", asked=asked, status=status, body=body)
+            self._acknowledged[robot] = body["acknowledged"] if status == 200 else -1
 
     async def _resume(self, robot):
         if reply := await self._call(robot, "measurements", []):
@@ -288,6 +300,7 @@ class Recorder:
         (links.parent / "links.jsonl").write_text("".join(json.dumps(x) + "\n" for x in events))
         poses = {x: rotations.values_of(*each).tolist() for x, each in self._shift.poses.items()}
         about = {"robots": len(self._robots), "bridged": self._bridged, "false": self._shift.false}
+        about["keyframed"] = [x for x in self._shift.logs if self._mine.has_keyframes(x)]
         self._note("truth", tags=self._mine.tags.tolist(), poses=poses, **about)
 
     async def record(self):

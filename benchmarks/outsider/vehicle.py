@@ -44,11 +44,14 @@ class Vehicle:
         self._camera = ros.DataWriter(node, tf, qos)
         self._corrections = ros.DataReader(node, tf, qos + ros.Qos(ros.Policy.IgnoreLocal.Participant))
         self._poses = ros.DataReader(node, ros.Topic(node, "rt/driftmap/pose", Located), qos)
+        self._survey()
 
-    def give_surveys(self, surveys):
-        rows = (",".join(map(repr, [m["landmark"], m["sigma"][0], *m["value"]])) for m in surveys)
-        titles = ",".join(["id", "sigma", *"xyz"[: self._mine.dimension]])
-        self._folder.with_suffix(".csv").write_text("\n".join([titles, *rows]))
+    def _survey(self):
+        """Two surveys of its own, so that it knows that the mine has a frame."""
+        mine = self._mine
+        rows = [["id", "sigma", *"xyz"[: mine.dimension]]]
+        rows += [[tag, 0.005, *self._draw.normal(mine.tags[tag], 0.005)] for tag in (5, 15)]
+        self._folder.with_suffix(".csv").write_text("\n".join(",".join(map(str, row)) for row in rows))
 
     def start_bridge(self, url):
         """It kills the last one first."""
