@@ -67,10 +67,17 @@ def evidence_key(snapshot):
     return json.dumps(snapshot["body"]["evidence"], sort_keys=True)
 
 
+def _covariance_of(m):
+    return np.diag(np.square(m["sigma"])) if "sigma" in m else np.linalg.inv(m["information"])
+
+
 def _without_rotation(m, size):
     if m.get("model") != "pose":
         return m
-    return m | {"model": "position", "value": m["value"][:size], "sigma": m["sigma"][:size]}
+    place, turn = rotations.pose_of(m["value"])
+    information = np.linalg.inv(turn @ _covariance_of(m)[:size, :size] @ turn.T)
+    rest = {key: value for key, value in m.items() if key != "sigma"}
+    return rest | {"model": "position", "value": place, "information": information}
 
 
 def _rotations_in(record, evidence):
@@ -81,7 +88,7 @@ def _rotations_in(record, evidence):
     for robot, m in looks:
         survey = surveys[m["landmark"]]
         turn = rotations.pose_of(survey["value"])[1] @ rotations.pose_of(m["value"])[1].T
-        sigma = np.hypot(m["sigma"], counts[m["landmark"]] ** 0.5 * np.array(survey["sigma"]))
+        sigma = np.diag(_covariance_of(m) + counts[m["landmark"]] * _covariance_of(survey)) ** 0.5
         yield (
             robot,
             {"kind": "rotation", "pose": m["pose"], "value": turn, "sigma": sigma[record.dimension :]},

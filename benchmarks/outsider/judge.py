@@ -80,7 +80,7 @@ class Judge:
                         "1 so does one to a keyframe poster", said >= owed, call, f"{said}, after {owed}"
                     )
             given = [m for each in record.of("made", robot) for m in each["measurements"]]
-            seqs = [m["given_seq"] for m in record.logs[robot] if m["kind"] != "odometry"]
+            seqs = [m.get("given_seq", m["seq"]) for m in record.logs[robot] if m["kind"] != "odometry"]
             is_whole = sorted(seqs) == [m["seq"] for m in given if m["kind"] != "odometry"]
             self._expect("1 a keyframe poster stores each reading once", is_whole, call)
 

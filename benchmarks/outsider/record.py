@@ -47,7 +47,9 @@ class Record:
             false = {seq for x, seq in self.false if x == robot}
             self.false -= {(robot, seq) for seq in false}
             self.logs[robot] = self.read_back(robot)
-            self.false |= {(robot, m["seq"]) for m in self.logs[robot] if m.get("given_seq") in false}
+            self.false |= {
+                (robot, m["seq"]) for m in self.logs[robot] if m.get("given_seq", m["seq"]) in false
+            }
         if self.bridged is not None:
             self.logs[self.bridged] = log = self.read_back(self.bridged)
             times = {m.get("to", m.get("pose")): m["t"] for m in log if m["kind"] in ("start", "odometry")}
