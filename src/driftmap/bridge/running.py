@@ -1,5 +1,6 @@
 """The bridge's three threads: one listens, one waits for the robot, and one keeps the transform coming."""
 
+import gc
 import re
 import threading
 import time
@@ -72,6 +73,7 @@ def run(
             speaker.tick()
             stop.wait(PERIOD_S)
 
+        gc.freeze()  # A full collection would stop the timer for 85 ms, to visit what the imports have made.
         threads = [_repeating(job, stop, failure) for job in (exchange, tick)]
         say(f"listening in ROS domain {graph.domain} for robot {courier.posted.robot}")
         well_s, has_measured = time.monotonic(), False
