@@ -58,7 +58,7 @@ that lowers the χ² most. That costs about eight fits, so it is tried only if a
 
 Path stays raw in these cases:
 
-- It has under two tags in view. A stretch that no tag spans is a piece by itself, and so is a stand within such a stretch, so that a belief can do without one of its steps. The stretch stays raw as far as the second tag on each side.
+- It has under two tags in view. A stretch that no tag spans is a piece by itself, and so is a stand within such a stretch, so that a belief can do without one of its steps. The stretch stays raw as far as the second tag on each side, unless it is short and [the map bears it out](trodden-ground.md#the-map-tests-a-later-pass).
 - It is a long [stand by one tag](stands.md), at which its robot has made a closure.
 - It is in doubt, or its tags are seen loosely, or far more sharply one way than another.
 - Its term would turn the tunnel if its tags moved by a sigma.

@@ -1,4 +1,4 @@
-# Looser tests of a piece: not in the product yet
+# Path on ground that earlier passes have mapped
 
 **The problem.** Ordinary vehicles leave much of their path raw, on ground of any age. A piece is summed only if it is rigid by itself, and if its term is faithful a sigma away.
 A first trial made those two tests 1.5 and 10 times as lenient, and took a third off a tagged mine's records. It had not been tried in a long dead end.
@@ -16,7 +16,7 @@ Two robots worked 120 m for four minutes (`tags.field_of_view_rad`). These are t
 | 2.1 rad, 4 m, 3D | 76% | 0 | 24% | 0 | 0 |
 
 We had expected the two tests to be the cause. But a camera that reaches 10 m loses a tag about 2 m before it passes it, just as the next comes into view. So at 8 m most pieces have a few steps between two tags, and no leniency helps.
-Those steps must be tested against the map, and the piece linearised there. Nothing does that yet, since on such ground there is never a sum to ask.
+Those steps must be tested against the map, and the piece linearised there. On such ground there is never a sum to ask, so [the last solve is asked](#the-map-tests-a-later-pass).
 
 ## Three rules
 
@@ -35,6 +35,54 @@ So *everywhere* breaks the centimetre where the map is a long lever. *Trodden* c
 Counting only raw passes gained nothing at all, because a piece's tags are mostly part raw and part summed.
 
 Neither is worth moving every frozen schedule for. `trodden-ground.patch` has the second. A limit that follows the map's sigma and its distance from a survey might give the first one's gain safely, and was not tried.
+
+## The map tests a later pass
+
+Two robots with a view of 2.1 rad worked 120 m, with no closures. We first took tests away, to see what each was worth. These are raw records a vehicle-hour in the last part of a shift.
+
+| taken away | records |
+| --- | --- |
+| nothing | 1,250 |
+| gaps of under 5 m | 520 |
+| and the tests of rigidity and kinks, loosened 3 and 30 times | 520 |
+| and all gaps, and the test for a hinge | 12 to 48 |
+| and with pieces twice as long | 0 |
+
+That is unsafe on a first pass, where nothing would test the wheels between two tags. So the rule is:
+
+- A robot keeps the tags of its last two solves. One that holds none of a piece's own measurements is its witness, since a solve includes the path that still waits.
+- A piece whose tags all are in it is fitted with the tags on both sides. It must have the map's shape, and no stretch between two looks may be strained.
+- Then gaps of up to 8 m and hinges are allowed, and it may be half as rigid. Its term must be as faithful as any.
+- On such ground a piece is up to three times as long, if it has too few tags for a frame, or if the last was too short for its first pin to fade.
+
+| in the order that they were built | records |
+| --- | --- |
+| the witness alone | 280 |
+| and a joint's window that reaches back to a second tag (dropped) | 280 |
+| and longer pieces | 0 |
+
+**A wrong guess:** that pieces with one tag were the rest. The cause was a cascade. A hold takes 300 poses or more to fade with one tag in view. So the pin after any raw step reached the end of its piece, which made the next step raw.
+
+Half as rigid changed nothing at 1 m/s, and we took it out. But at 3 m/s in a straight tunnel it is 0 against 2,500, so it went back in.
+A test of spinning wheels found two holes. A dead end's long silence excused every gap near it. And 0.6 m between two looks of one tag left the shape alone, and passed. The limits of 8 m, a half and three pieces were chosen on these mines.
+
+| two robots; by quarter of the shift | first | second | third | last | from the batch |
+| --- | --- | --- | --- | --- | --- |
+| 120 m, 15 minutes, a fresh seed | 694 | 250 | 0 | 0 | 0.24 mm |
+| 1.4 rad, 20 minutes | 435 | 0 | 0 | 0 | 1.2 |
+| 3D, 80 m, 10 minutes | 572 | 1,131 | 632 | 109 | 0.26 |
+| 3 m/s, 1.4 rad and biased sensors, 400 m | 2,274 | 900 | 450 | 547 | 0.94 |
+| 25 closures a minute, 200 m, 20 minutes | 6,391 | 3,383 | 3,860 | 3,817 | 1.0 |
+
+All but the first are from before the two holes were closed. Eight straight tunnels of 300 to 700 m, surveyed at the portal, ended within 1.5 mm. A ninth, whose sigmas reach 2.4 m, ended 10.3 mm off, and 10.7 without this rule.
+Eight robots of `underfold` send the same kilobytes as before, and end as near.
+
+**What it does not mend.**
+
+- With closures the path is summed, but a pose that one tag holds is so loose that most closures are promoted.
+- A 2 Hz lidar in 3D still leaves 340 to 460 records. With ten times the kink on the map it left 26 to 196, but that is the limit that broke the 900 m dead end, and we had no long runs of it.
+- A second try for every piece that is too loose took a bag with assumed noise from 46 to 31 records in two minutes. It was not run on long levers, and is left out.
+- A fully tagged `deep` had 2,278 against 2,293 without the rule (three vehicles, 300 m, 8 minutes). Nearly nine in ten of its records are promoted closures and their pins, and the rules for those were not touched.
 
 ## A wrong mean that this found
 

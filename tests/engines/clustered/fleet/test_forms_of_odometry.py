@@ -13,6 +13,7 @@ from driftmap.model.measurements import Odometry
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, logs_in, renumbered
 from tests.engines.clustered.owner import with_prior
+from tests.open_bugs import open_bug
 
 
 def with_backward_steps(dim, log, share):
@@ -37,13 +38,18 @@ def test_backward_steps_are_path_like_any_other_and_a_repeat_counts_once(dim, sh
     table.assert_exact()
 
 
-def test_steps_from_keyframes_leave_few_records():
+AS_MEASURED = open_bug(r"\d+ records for 150 poses", "journal/bugs/bug-keyframes-stay-raw.md")
+
+
+@pytest.mark.parametrize("is_converted", [True, pytest.param(False, marks=AS_MEASURED)])
+def test_steps_from_keyframes_leave_few_records(is_converted):
     def from_keyframe(m):
         keyframe = m.from_ // 5 * 5
         return replace(m, from_=keyframe, value=[m.value[0] + 0.1 * (m.from_ - keyframe), *m.value[1:]])
 
     log = [from_keyframe(m) if isinstance(m, Odometry) else m for m in drive(2, 150, step_m=0.1)]
-    table = Table({0: renumbered(Folder(0).take(with_prior(2, log), is_paused=True))}).rest()
+    log = with_prior(2, log)
+    table = Table({0: renumbered(Folder(0).take(log, is_paused=True)) if is_converted else log}).rest()
     assert table.findings()[0].worst_m < 0.003
     assert (count := table.total("raw_records")) < 30, f"{count} records for 150 poses"
 
