@@ -37,3 +37,17 @@ batch to disk and talks over a radio; iSAM2 keeps one map, and at these settings
 Tighter thresholds would raise its cost, but were not tried: the comparison should not be won by tuning the rival.
 Even at 20 ms a robot-second the fleet would spend 280 µs a measurement, so no tuning in sight meets the goal at
 these sizes.
+
+## Again, at e1cca275
+
+The goal is still missed, and by more: **the fleet takes 12 to 75 times iSAM2's CPU.** Each figure is one run, on four cores of a busy machine, with two runs at a time. The last of them shared those cores with the test suite.
+
+| robots x s | measurements | fleet, µs | off, mm | iSAM2 each 1 s, µs | each 10 s, µs | off, mm | ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 x 60 | 42,000 | 844 | 0.1 | 15 | 11 | 12; 19 | 75 |
+| 25 x 60 | 106,000 | 736 | 0.2 | 21 | 13 | 19; 24 | 55 |
+| 25 x 180 | 323,000 | 678 | 1.1 | 57 | 24 | 25; 103 | 28 |
+| 25 x 600 | 1,073,000 | 631 | 0.3 | 224 | 53 | 10; 13 | 12 |
+
+Against a batch each second, the longest shift takes 2.8 times as much, where it took 1.4. iSAM2 ran a little faster than before, so the machine's speed alone doesn't explain the fleet's rise, though a robot that mostly sleeps suffers more from cold caches.
+The two commits were not run in turns, and the rise was not traced. A small map is [solved every 10 s](fewer-steps.md#what-stands-in-the-way), and the savings in steps apply only to fleets of over 32. The 400 robots were not run beside iSAM2 again.
