@@ -217,3 +217,11 @@ def test_real_bags_give_their_odometry(public_data, tmp_path, name, dim, seconds
     sigmas = np.array([m.sigma for m in of_kind(source, Odometry)])
     assert source.duration_s == pytest.approx(seconds, abs=1) and sigmas.shape[1] == GROUPS[dim].dof
     assert sigmas.max() < 0.1
+
+
+def test_a_bag_takes_a_duration(tmp_path):
+    bag = write_bag(tmp_path / "bag")
+    plain, long = (open_source(bag, overrides=settings) for settings in ({}, {"duration_s": "100"}))
+    times_s = [m.t * 100 / plain.duration_s for m in plain.measurements(0, 5)]
+    assert [m.t for m in long.measurements(0, 5)] == pytest.approx(times_s)
+    assert long.duration_s == pytest.approx(100)

@@ -44,8 +44,8 @@ _PANELS = {
     "landmark_sigma_m": ("Tags' sigma", "mm RMS", 1e3),
     "trajectory_sigma_m": ("Paths' sigma", "mm RMS", 1e3),
     "radios": ("Fixed radios", "", 1),
-    "p99_age_s": ("Least age of news", "s, p99", 1),
-    "longest_age_s_without_it": ("And without the worst radio", "s, most", 1),
+    "mean_age_s": ("Least age of news", "s, mean", 1),
+    "mean_age_s_without_it": ("And without the worst radio", "s, mean", 1),
 }
 
 
