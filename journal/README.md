@@ -48,6 +48,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [The newest pose, every peer's last pose, and a route's clearance](where-is-everyone.md)
 - [Raw records are no longer summed](no-retirement.md)
 - [After every datagram, a robot still uses all that it used before](nothing-leaves-the-belief.md)
+- [Path on ground that earlier passes have mapped](trodden-ground.md)
+- [Odometry from keyframes is turned into steps before a robot sees it](keyframes-as-steps.md)
 
 ## Closures
 
@@ -74,6 +76,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A clock that follows the cores, and a shift that can stop](steered-clock.md)
 - [Closures that wait for an absent peer](closures-that-wait.md)
 - [What borrowed machines were asked, and eight hours of 80 robots](borrowed-machines.md)
+- [What still grew on known ground](old-ground.md)
+- [What a robot holds and does late in a shift](late-in-a-shift.md)
 
 ## Lost disks, clocks and upgrades
 
@@ -160,6 +164,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [The transport after the stop, and in a heal](exchange-at-the-stop.md)
 - [One word after the stop, and fewer on the way](fewer-states.md)
 - [A false closure need not cross the mine](distant-false-closures.md)
+- [What a heal must carry, early in a shift and at its end](bytes-of-a-heal.md)
 
 ## Processes and their costs
 
@@ -184,6 +189,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [`/v1/pose` is quick only where that is known to be safe](quick-only-where-safe.md)
 - [What the fixes of release 0.6 cost at size](cost-of-release-0-6.md)
 - [Results of earlier releases](earlier-results.md)
+- [`/v1/nearby` and `/v1/relative` without a solve](planners-without-a-solve.md)
+- [Quick trials of speed that lost, or were left](trials-that-lost.md)
 
 ## Inputs, exports and the page
 
@@ -202,11 +209,12 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [Fixed radios are robots with no log](fixed-radios.md)
 - [Vehicles that come and go](joining.md)
 - [A live bridge on the bag reader's rules](live-bridge.md)
-- [One tag places a vehicle: a design that is not built](tag-poses.md)
-- [Looser tests of a piece, which are not in the product](trodden-ground.md)
 - [Reading a bag strictly](strict-bags.md)
 - [The free space of a drawn mine](free-space.md)
 - [The grid belongs to the fleet](fleets-grid.md)
+- [One tag places a vehicle](tag-poses.md)
+- [Planning a mine with no engine](planning.md)
+- [Problems for other solvers, and their scores](other-solvers.md)
 
 ## Checking, and the code itself
 
@@ -238,6 +246,8 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [A check of the changed verdicts, tests and judges](check-of-changed-verdicts.md)
 - [A check of the tests, judges and promises that changed after e5714dc](check-of-changed-times.md)
 - [A check of the tests, judges and promises that changed after cdca4f3](check-of-the-last-changes.md)
+- [A check that shares no code](outsiders-check.md)
+- [A newcomer follows the reading path](reading-path.md)
 
 ## Releases
 
