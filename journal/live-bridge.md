@@ -22,6 +22,10 @@ In a trial, one loop that posted, asked and published left gaps of up to 496 ms,
 That is wrong after a break, since a reset odometry would put the vehicle back at its start with full confidence. Each correction therefore names its stretch, and the timer stops while the newest odometry is of another.
 A gap is the lesser evil there: a planner stops, where a wrong transform drives it into rock. For the same reason a local frame is not called `map` once the robot knows a mine.
 
+`python -m benchmarks.bridge_gaps` drives for ten minutes beside six peers that work at five times real speed, all on three cores of a loaded machine. The target is no gap over 100 ms, by the times at which the transforms were sent.
+The first run left **126 ms**. I suspected the listener's hold on the interpreter, but a trace put the one long gap of a shorter run at a full garbage collection, which took 85 ms to visit what the imports had made.
+With those objects frozen before the timer starts, ten minutes left **70 ms** among 22,533 transforms, and a traced run of 500 s left 72 ms.
+
 ## Restarts
 
 I first hoped to keep no state, and resume from the robot's log. But the log has steps, and not the odometry's own value at the last pose, so every restart would be a break. The bridge has a SQLite file of its own.

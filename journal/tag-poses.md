@@ -55,6 +55,7 @@ The audit at first called such a conflict an inflated error bar. It now works ou
 | trial | result |
 | --- | --- |
 | 44 generated shifts of three robots with no priors, in 2D and 3D, with one survey or more and up to 25% flips | all in `"mine"`, and 43 keep the five promises. The other has error bars five times too wide, and four times with no survey at all: a false alarm about a sensor, among misread ids |
+| a real robot with an empty disk, from the post of a survey and one look to an answer in `"mine"` | 0.42 to 0.46 s in four trials, in 2D and 3D, on a loaded machine |
 | 26 fault schedules, with poses of tags and no priors | 24 pass. One rejects a true survey with range and bearing too. One states a `protection_m` of 1.1 mm in a local frame, where the audit has 0.01 mm |
 
 ## Bags
