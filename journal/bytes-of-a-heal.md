@@ -32,13 +32,13 @@ On those seeds 5 to 23 robots can be cut off from the middle of the mine by one 
 An ask about a pose that is hours old takes 13 ms to answer, so the cores are no concern. In the old heal the last answer comes at 16 s, and the last robot holds everything at 27 s. A solve follows.
 
 **Joins are a large part of a mature difference.** Joining floods the smaller sum again with its accounts, which reach 63 kB by hour 6. On that disk, differences that absorb a sum took 13 to 155 kB in each five minutes, and single ones up to 19 kB.
-In a run's minutes 10 to 25 they took 27 to 85 kB.
+In another run's third hour they took 35 to 93 kB. There, five minutes of the whole group came to 148 kB as one difference for each sum, so the model's 101 kB for a half is on the safe side.
 
 ## What each change gains
 
 | change | gain by itself |
 | --- | --- |
-| A robot's only life answers strangers at once | Not timed yet |
+| A robot's only life answers strangers at once | It takes the first critical path away. A test shows the answer during a stalled download, but 400 real robots were not timed with it |
 | A `Done` that awaits an absent peer is not taken back when that peer returns, since every holder sees that it is out of date | One state fewer for each such robot. In hour 8 that is about 320 states, or 21 kB, if none is replaced on its way. Counted, and not timed |
 | A waiting list of links takes only its own room ahead of the sums. It had let all records go first, so states that were about to be replaced took a quarter of the narrowest cut | The old heal without its closures' terms: 25.2 s to 24.5 |
 | After the stop, offers follow each other after one nap, and not three | The sums are about 1 s sooner at the 17th hop. With the last row, 25.2 and 25.3 s became 24.0 and 24.4, though each of those two runs had one of the losing changes below too |

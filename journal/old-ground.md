@@ -39,6 +39,9 @@ The second rule was chosen after seeing that test fail. The 1,200 poses are a gu
 The start of a piece whose tags leave goes wholly in a joint. With the twelve odd looks of `test_nor_do_two_tags_that_leave_together`, the custodian then finds a χ² of 45 and refuses the term, and that path is raw after all, 7 s later.
 That is a six-sigma event, which should go to the judge. At two sigmas a look, the term is taken.
 
+**Among dense tags no piece is halved.** With 47 to 102 tags around each piece, halving turned one robot's raw path into terms of 8 to 10 kB. They were flooded when their custodian died, so a robot with a lost archive fetched 340 kB
+in place of about 220, and missed the 30 s (`test_catching_up_first.py`). The limit of 32 tags was chosen after seeing that. A limit of 16 on the piece's own tags did not help.
+
 Moving every cut away from leaving tags would prevent the first kind, but it changes every frozen schedule, and does nothing for the second.
 
 ### On stretches that it was not made for
