@@ -83,6 +83,8 @@ Eight robots of `underfold` send the same kilobytes as before, and end as near.
 - A 2 Hz lidar in 3D still leaves 340 to 460 records. With ten times the kink on the map it left 26 to 196, but that is the limit that broke the 900 m dead end, and we had no long runs of it.
 - A second try for every piece that is too loose took a bag with assumed noise from 46 to 31 records in two minutes. It was not run on long levers, and is left out.
 - A fully tagged `deep` had 2,278 against 2,293 without the rule (three vehicles, 300 m, 8 minutes). Nearly nine in ten of its records are promoted closures and their pins, and the rules for those were not touched.
+- `deep` itself, with five vehicles for 15 minutes on two busy cores (seed 7731), held 2,750 records a vehicle-hour. An engine was 28 s behind at the stop, and the fleet did not settle in time, though its answers were within 0.8 mm.
+  One robot's 95% ellipses held 89% of the truth, with sigmas at least 1.07 of the batch's, and the fleet's held 96%. That is not traced, and was not run without this rule.
 
 ## A wrong mean that this found
 
