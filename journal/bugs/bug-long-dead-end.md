@@ -55,3 +55,6 @@ The last makes more path raw, but only on new ground, and here it keeps fewer re
 **Left.** A run's first piece still has the larger share, or a truck at 7 m/s would start with raw path. So seed 24 is 12.6 mm off, where its sigma is 12 m (`test_a_dead_end_that_hangs_from_a_rough_first_piece`).
 Two drives with almost nothing summed were 8 and 9 mm off, at a sigma of 10 m. We did not trace those, but a raw piece may be wrong by a thousandth of a sigma too.
 So the centimetre is not safe where a sigma is over about 10 m. Only an owner that states its first pieces again, once the map has grown that loose, would mend that.
+
+A forward camera in a 2D tunnel of 600 m was 10.7 mm off, at a sigma of only 2.4 m (`shift`, seed 12). All of that was one conditional. The path before its pin shares no tag with its window, so the log shows no pull.
+Other passes then turned the pin by 8 mrad, which left 30 µrad. More bits and stricter raw pieces changed nothing. That drive is now 8.3 mm off, because more of its path is summed, but the cause is still there. The owner would have to linearise such a pin again where its belief has it.
