@@ -107,7 +107,7 @@ It took those two, and four remainders of the second pass. All six are of way 1,
 | remainder | way | what is left | story |
 | --- | --- | --- | --- |
 | a drag under a lever | 1 | | [bug](bugs/bug-drag-under-a-lever.md) |
-| a long dead end | 1 in part | **open:** 12.6 mm where the sigma is 12 m, from a run's first piece | [bug](bugs/bug-long-dead-end.md) |
+| a long dead end | 1 in part | **open:** other seeds have been 12 and 17 mm off, where the sigma is 12 m. **Open, new:** [a slip before raw path](bugs/bug-slip-before-raw-path.md) | [bug](bugs/bug-long-dead-end.md) |
 | level | 1 in part | The lower factor is back at 0.75. **Open:** closures between two other robots, 1.3 mm too low | [bug](bugs/bug-level-a-little-low.md) |
 | size | 1 | | [strain](strained-ground.md) |
 | survey | 1 in part | **open:** one of the four moves, by 23 sigma. A central solver sees it, so it is not way 3 | [nudges](nudged-tags.md) |

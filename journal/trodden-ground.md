@@ -89,4 +89,4 @@ Eight robots of `underfold` send the same kilobytes as before, and end as near.
 ## A wrong mean that this found
 
 The rule in use already left that 900 m dead end 16.5 mm from the batch, with a third of its first 300 m summed. It has tilts, surveys at the portal alone, and steps of 1.5 m.
-Its turn is only 0.03 mrad off. It had [three causes](bugs/bug-long-dead-end.md#with-poses-at-2-hz-it-was-17-mm).
+Its turn is only 0.03 mrad off. It had [three causes, of which two are mended](bugs/bug-long-dead-end.md#with-poses-at-2-hz-it-was-17-mm).

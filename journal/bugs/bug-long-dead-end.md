@@ -48,11 +48,12 @@ Six more bits in the sums changed nothing, and nor did waiting 8 s for the path 
 | | | 16.8, 10.7, 20.4, 13.9 |
 | A pin's conditional was fitted with the path beyond, but without sightings that are in doubt. Raw pieces of long steps state all their sightings singly, which puts them all in doubt. It also stopped at summed path beyond one raw step | it uses those too, and does without them only if they don't fit | 7.9, 12.7, 1.0, 17.6 |
 | Terms and conditionals were fitted without the tilts of the path beside them, and so 1.6 mrad from the map's vertical | both fits have every tilt that passes | 1.5, 4.8, 4.4, 11.7 |
-| A term's error grows with the first power of the move, since its Λ lacks the residuals' curvature. Such pieces were at 0.6 to 1.0 of what is allowed | a piece that follows raw path on new ground gets the plane's share, which is half | 0.1, 3.5, 0.1, 5.8 |
+| A term's error grows with the first power of the move, since its Λ lacks the residuals' curvature. Such pieces were at 0.6 to 1.0 of what is allowed | **undone:** half the share for a piece that follows raw path on new ground | 0.1, 3.5, 0.1, 5.8 |
 
-The last makes more path raw, but only on new ground, and here it keeps fewer records: 25 to 27, where it kept 29 to 33. Each such piece had cost a sum, a raw step and two conditionals.
+The last kept fewer records too, 25 to 27 for 29 to 33, since each such piece costs a sum, a raw step and two conditionals. But it also left a piece raw beyond a stretch with no tags, and there [a slip goes uncovered](bug-slip-before-raw-path.md), at 133 sigma.
+That is far worse than a few millimetres, and it broke four tests.
 
-**Left.** A run's first piece still has the larger share, or a truck at 7 m/s would start with raw path. So seed 24 is 12.6 mm off, where its sigma is 12 m (`test_a_dead_end_that_hangs_from_a_rough_first_piece`).
+**Left.** Seed 23 is still over 1 cm off, where the sigma is 12 m (`test_a_dead_end_that_hangs_from_rough_terms`). Seed 24 was 16.6 mm off, and passes since other changes to what is summed.
 Two drives with almost nothing summed were 8 and 9 mm off, at a sigma of 10 m. We did not trace those, but a raw piece may be wrong by a thousandth of a sigma too.
 So the centimetre is not safe where a sigma is over about 10 m. Only an owner that states its first pieces again, once the map has grown that loose, would mend that.
 

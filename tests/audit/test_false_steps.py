@@ -9,6 +9,7 @@ from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.review import review
 from driftmap.audit.report import audit
+from driftmap.engines.clustered.path import summing
 from driftmap.model.measurements import Odometry, Sighting, Survey
 from driftmap.outliers import selection
 from driftmap.virtual.questions import ask_all
@@ -17,6 +18,7 @@ from tests.audit.test_promises import converged
 from tests.audit.worlds import World, gallery, widened
 from tests.engines.clustered.fleet.rides import Lap, Ride
 from tests.engines.clustered.fleet.table import renumbered
+from tests.open_bugs import open_bug
 
 
 def test_noise_that_is_understated_everywhere_excuses_only_its_own_scale():
@@ -69,6 +71,16 @@ def test_true_surveys_are_heard_against_a_slide_to_the_side_that_no_tag_sees(cou
 def test_one_true_survey_against_wheels_that_slip_unseen_is_a_conflict_and_is_covered(fault, dim):
     table = (ride := with_surveys_beyond(1, fault, dim)).table().rest()
     assert table.status(0).conflicts and ride.misses(table) < 4.5 and faults(ride) == []
+
+
+@pytest.mark.parametrize(
+    "dim", [2, pytest.param(3, marks=open_bug("no conflict", "journal/bugs/bug-slip-before-raw-path.md"))]
+)
+def test_and_so_it_is_if_the_path_beyond_is_raw(dim, monkeypatch):
+    monkeypatch.setattr(summing, "is_faithful", lambda piece, _: piece.fit.chain.poses[0] < 100)
+    table = (ride := with_surveys_beyond(1, "slow", dim)).table().rest()
+    assert table.status(0).conflicts, "no conflict is listed"
+    assert ride.misses(table) < 4.5
 
 
 @pytest.mark.parametrize(("fault", "dim"), [("slow", 2), ("slow", 3), ("slide", 3)])

@@ -2,7 +2,6 @@
 
 import pytest
 
-from driftmap.engines.clustered.path.summing import Summand
 from driftmap.formats import open_source
 from tests.engines.clustered.fleet.table import Table, logs_in
 from tests.open_bugs import open_bug
@@ -20,17 +19,16 @@ def require_near(seed, turn_rad):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("seed", "turn_rad"), [(1, 0.0016), (11, 0.0014), (21, 0.0012), (23, 0.0012)])
+@pytest.mark.parametrize(("seed", "turn_rad"), [(1, 0.0016), (11, 0.0014), (21, 0.0012)])
 def test_a_long_dead_end_with_long_steps_is_at_the_batch_solution(seed, turn_rad):
     require_near(seed, turn_rad)
 
 
-def test_a_pin_is_linearised_with_the_single_sightings_beyond_it(monkeypatch):
-    monkeypatch.setattr(Summand, "_is_island", lambda *_: False)  # So that summed and raw path alternate.
+def test_a_pin_is_linearised_with_the_single_sightings_beyond_it():
     require_near(22, 0.0012)
 
 
 @pytest.mark.long
 @open_bug("robot 0 is .* from the batch", "journal/bugs/bug-long-dead-end.md")
-def test_a_dead_end_that_hangs_from_a_rough_first_piece():
-    require_near(24, 0.0012)
+def test_a_dead_end_that_hangs_from_rough_terms():
+    require_near(23, 0.0012)

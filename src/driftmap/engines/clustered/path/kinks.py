@@ -22,17 +22,12 @@ _CLEARLY = 0.25  # Of what is allowed. A few trials have been wrong by that fact
 _MOST_SHARE, _HARMLESS_RAD = {2: 0.003, 3: 0.006}, 12e-6
 
 
-def is_faithful(piece: Elimination, root: Floats, is_island: bool = False) -> bool:
-    """`root` is that of the covariance of the piece's landmarks, given all that its owner knows.
-
-    An island follows raw path on new ground. Any length of tunnel may come to hang from it, and its pins cost
-    more records than it saves, so it gets only the plane's share.
-    """
-    share = _MOST_SHARE[2 if is_island else piece.fit.chain.group.dim]
-    return _error(piece, root, _FEW_TRIALS, share) < _CLEARLY or _error(piece, root, _TRIALS, share) < 1
+def is_faithful(piece: Elimination, root: Floats) -> bool:
+    """`root` is that of the covariance of the piece's landmarks, given all that its owner knows."""
+    return _error(piece, root, _FEW_TRIALS) < _CLEARLY or _error(piece, root, _TRIALS) < 1
 
 
-def _error(piece: Elimination, root: Floats, trials: int, share: float) -> float:
+def _error(piece: Elimination, root: Floats, trials: int) -> float:
     """In the turn between its ends, about the worst axis, over what is allowed. Only that has a lever."""
     message, dim, dof = piece.message(), piece.fit.chain.group.dim, piece.fit.chain.group.dof
     assert message.information is not None
@@ -54,4 +49,4 @@ def _error(piece: Elimination, root: Floats, trials: int, share: float) -> float
         ends = piece.fit.rotations[[0, -1]] @ ends
     _, sigmas_rad, turns = np.linalg.svd((ends[1] - ends[0]) @ axes, full_matrices=False)
     errors_rad = sigmas_rad * np.sqrt(np.square(np.array(errors) @ turns.T).mean(axis=0))
-    return float((errors_rad / np.maximum(share * sigmas_rad, _HARMLESS_RAD)).max())
+    return float((errors_rad / np.maximum(_MOST_SHARE[dim] * sigmas_rad, _HARMLESS_RAD)).max())
