@@ -102,12 +102,13 @@ Two more wrong means were met, both older than this pass: a slight drag under a 
 
 ## The third pass
 
-It took those two, and four remainders of the second pass. All six are of way 1, at least in part, and had no checker. Fresh seeds were tried for the dead end, the survey and the beacons, and each of those still has a miss.
+It took those two, and four remainders of the second pass. All are of way 1, at least in part, and had no checker. Fresh seeds were tried for the dead end, the survey and the beacons, and each of those still has a miss.
 
 | remainder | way | what is left | story |
 | --- | --- | --- | --- |
 | a drag under a lever | 1 | | [bug](bugs/bug-drag-under-a-lever.md) |
-| a long dead end | 1 in part | **open:** other seeds have been 12 and 17 mm off, where the sigma is 12 m. **Open, new:** [a slip before raw path](bugs/bug-slip-before-raw-path.md) | [bug](bugs/bug-long-dead-end.md) |
+| a long dead end | 1 in part | **open:** other seeds have been 12 and 17 mm off, where the sigma is 12 m | [bug](bugs/bug-long-dead-end.md) |
+| a slip before raw path, met on the way | 1 | | [bug](bugs/bug-slip-before-raw-path.md) |
 | level | 1 in part | The lower factor is back at 0.75. **Open:** closures between two other robots, 1.3 mm too low | [bug](bugs/bug-level-a-little-low.md) |
 | size | 1 | | [strain](strained-ground.md) |
 | survey | 1 in part | **open:** one of the four moves, by 23 sigma. A central solver sees it, so it is not way 3 | [nudges](nudged-tags.md) |

@@ -50,8 +50,8 @@ Six more bits in the sums changed nothing, and nor did waiting 8 s for the path 
 | Terms and conditionals were fitted without the tilts of the path beside them, and so 1.6 mrad from the map's vertical | both fits have every tilt that passes | 1.5, 4.8, 4.4, 11.7 |
 | A term's error grows with the first power of the move, since its Λ lacks the residuals' curvature. Such pieces were at 0.6 to 1.0 of what is allowed | **undone:** half the share for a piece that follows raw path on new ground | 0.1, 3.5, 0.1, 5.8 |
 
-The last kept fewer records too, 25 to 27 for 29 to 33, since each such piece costs a sum, a raw step and two conditionals. But it also left a piece raw beyond a stretch with no tags, and there [a slip goes uncovered](bug-slip-before-raw-path.md), at 133 sigma.
-That is far worse than a few millimetres, and it broke four tests.
+The last kept fewer records too, 25 to 27 for 29 to 33, since each such piece costs a sum, a raw step and two conditionals. But it also left a piece raw beyond a stretch with no tags, and there [a slip went uncovered](bug-slip-before-raw-path.md), at 133 sigma.
+That is far worse than a few millimetres, and it broke four tests. That bug has been mended since, but the rule was not tried again.
 
 **Left.** Seed 23 is still over 1 cm off, where the sigma is 12 m (`test_a_dead_end_that_hangs_from_rough_terms`). Seed 24 was 16.6 mm off, and passes since other changes to what is summed.
 Two drives with almost nothing summed were 8 and 9 mm off, at a sigma of 10 m. We did not trace those, but a raw piece may be wrong by a thousandth of a sigma too.

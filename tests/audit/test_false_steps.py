@@ -18,7 +18,6 @@ from tests.audit.test_promises import converged
 from tests.audit.worlds import World, gallery, widened
 from tests.engines.clustered.fleet.rides import Lap, Ride
 from tests.engines.clustered.fleet.table import renumbered
-from tests.open_bugs import open_bug
 
 
 def test_noise_that_is_understated_everywhere_excuses_only_its_own_scale():
@@ -73,14 +72,13 @@ def test_one_true_survey_against_wheels_that_slip_unseen_is_a_conflict_and_is_co
     assert table.status(0).conflicts and ride.misses(table) < 4.5 and faults(ride) == []
 
 
-@pytest.mark.parametrize(
-    "dim", [2, pytest.param(3, marks=open_bug("no conflict", "journal/bugs/bug-slip-before-raw-path.md"))]
-)
+@pytest.mark.parametrize("dim", [2, 3])
 def test_and_so_it_is_if_the_path_beyond_is_raw(dim, monkeypatch):
     monkeypatch.setattr(summing, "is_faithful", lambda piece, _: piece.fit.chain.poses[0] < 100)
     table = (ride := with_surveys_beyond(1, "slow", dim)).table().rest()
     assert table.status(0).conflicts, "no conflict is listed"
     assert ride.misses(table) < 4.5
+    assert faults(with_surveys_beyond(2, "slow", dim)) == []
 
 
 @pytest.mark.parametrize(("fault", "dim"), [("slow", 2), ("slow", 3), ("slide", 3)])

@@ -40,7 +40,8 @@ def select_despite_odometry(problem: Problem) -> Selection:
         cut = set(rival.cut.tolist())
         claims = [replace(x, is_broken=True) if at in cut else x for at, x in enumerate(problem.claims)]
         other = select_despite_moves(broken := Problem(problem.group, claims))
-        noisier, cost = _noisier(problem, rival), other.cost_beside(best)
+        # The cut may leave a surveyed tag as a hinge, which is no further mistake.
+        noisier, cost = _noisier(problem, rival), other.cost_beside(best) - other.of_hinges + best.of_hinges
         # Closures that no one motion mends are not one false run, though they lie in a row.
         apart = (CLOSURE - FOLLOWER) * (not other.solution.inside[rival.opposed].all())
         if noisier and noisier.cost_beside(best) + TAG < min(best.cost + apart, cost + rival.price + TIE):

@@ -34,13 +34,24 @@ def unit_of(state: State, scale: float) -> float:
 def cost(state: State, discordant: Bools, scale: float) -> float:
     """In gates. A point between two frames is a hinge, and no mistake unless `discordant` or misread."""
     candidates, unit = state.candidates, unit_of(state, scale)
-    is_mistake = state.failed | state.across & (candidates.rigid | discordant)
-    hinges = np.flatnonzero(state.across & ~is_mistake)
-    is_mistake[hinges] = may_be_misread(state.backbone, hinges, state.solution.values, state.frames)
-    mistaken = np.flatnonzero(is_mistake)
+    mistaken = np.flatnonzero(_are_mistakes(state, discordant))
     # Sightings share one price, so each also pays for the χ² that it would have brought, and as much again.
     rows = state.backbone.problem.claim_rows[candidates.claim[~state.on & candidates.sighting]].sum()
     return float((state.tester.cost + 2 * scale * rows) / unit + prices(state, mistaken).sum())
+
+
+def cost_of_hinges(state: State, discordant: Bools) -> float:
+    """What sound sightings of hinges pay in that beyond their own χ², which a track in a piece does not."""
+    are_sound = state.across & ~state.on & state.candidates.sighting & ~_are_mistakes(state, discordant)
+    rows = state.backbone.problem.claim_rows[state.candidates.claim[are_sound]].sum()
+    return float(rows / unit_of(state, 1.0))
+
+
+def _are_mistakes(state: State, discordant: Bools) -> Bools:
+    is_mistake = state.failed | state.across & (state.candidates.rigid | discordant)
+    hinges = np.flatnonzero(state.across & ~is_mistake)
+    is_mistake[hinges] = may_be_misread(state.backbone, hinges, state.solution.values, state.frames)
+    return is_mistake
 
 
 def prices(state: State, among: Ints) -> Floats:
