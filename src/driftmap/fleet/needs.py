@@ -14,8 +14,8 @@ from driftmap.system.shelf import MOST_CACHED_BYTES
 
 # In bytes, from `underfold` with 12 to 400 robots. See journal/steered-clock.md.
 HARNESS_MEMORY = 400e6
-ROBOT_MEMORY, ROBOT_MEMORY_PER_PEER, ROBOT_MEMORY_PER_MEASUREMENT = 45e6, 0.2e6, 40
-ROBOT_DISK, ROBOT_DISK_PER_PEER, DISK_PER_MEASUREMENT = 8e6, 0.05e6, 160  # With scratch files and answers.
+ROBOT_MEMORY, ROBOT_MEMORY_PER_PEER, ROBOT_MEMORY_PER_MEASUREMENT = 45e6, 0.2e6, 90
+ROBOT_DISK, ROBOT_DISK_PER_PEER, DISK_PER_MEASUREMENT = 8e6, 0.05e6, 175  # With scratch files and answers.
 CACHES_PER_MEASUREMENT = 42, 26  # Of that disk: the two that are bounded.
 DESK_MEMORY_PER_MEASUREMENT, REPORTER_MEMORY_PER_MEASUREMENT = 1200, 18  # Of one log, and of all.
 _AUDIT_SHARE = 0.85  # Of the free memory.

@@ -145,7 +145,7 @@ def _of_tables(
     private = {claim.name: own for claim, own in belief.anonymous.items()}
     for each in places:
         for host in dict.fromkeys(each.hosts.values()):
-            if not (host.body and host.table):
+            if not (host.body and host.table and np.isin(_landmarks_of(host.table), each.landmarks).all()):
                 continue
             here, there = (_chi2(host.table, each.landmarks, points) for points in each.points)
             if there - here > gate(each.points.shape[-1]):
