@@ -1,3 +1,116 @@
 # A check that shares no code
 
-A model that wrote none of the project listed the promises from the manual, and checked a record of real processes against them with `benchmarks/outsider`.
+A model that wrote none of the project listed the promises from the brief and the manual, recorded what clients sent and got while real robots failed, and judged that record.
+It had read the engine's ordinary path once, for [another purpose](reading-path.md). This repeats it:
+
+```text
+OPENBLAS_NUM_THREADS=1 python -m benchmarks.outsider OUT --seed 2 --plant
+```
+
+## Why another checker
+
+`driftmap check` and `benchmarks/planner_faults.py` take their input from `world` and their verdicts from `audit`. A mistake that the robots and the audit share, such as in a residual's convention, would pass both.
+So neither was reused, beyond the idea of a fleet that plays only its links while the checker posts. This one has its own mine, and its own Gauss-Newton solver with numerical Jacobians, written from `api.md`.
+That solver agrees with settled robots to 0.04 mm at the median, which checks both. It imports only the keyframe client, which is under test.
+
+**The load.** 40 robots work a ring of 1 km. Four make 20 poses a second, and are asked for their pose five times a second, while the rest make four. Nine circle one chamber.
+A third have no prior, 3% of closures are false, and one sighting in 2,000 is misread. From e1cca275 on, a third sight tags' whole poses, 5% of them flipped, and four post keyframes. One vehicle is on the ROS 2 bridge, which is killed twice.
+
+**The faults.** One comes every 2.5 s: a kill, a pause, an isolation, a wipe, an old disk or a replay. A fifth of the links flap. The fleet rests while split in halves, drives on, is killed as a whole and resumed, and rests again.
+
+**Quick answers name no evidence.** So a probe holds a robot's posts back, asks `/v1/pose`, `/v1/nearby` and `/v1/relative`, and then takes a snapshot. The batch over that snapshot's evidence bounds all their covariances from below.
+
+## After the engine's last change
+
+At 55e75bc9, with seed 2: 2D on seven cores and 3D on thirteen, at once. **No answer was wrong in 35,379 calls, and one rest was late.** The next section says what is checked.
+
+| promise | 2D: made, wrong, late | 3D: made, wrong, late |
+| --- | --- | --- |
+| 1 | 23,243; 0; 0 | 22,381; 0; 0 |
+| 2 | 22,781; 0; 0 | 21,834; 0; 0 |
+| 3 | 143,917; 0; 0 | 135,790; 0; 0 |
+| 4 | 43,638; 0; 0 | 41,974; 0; **1** |
+| 5 | 31,013; 0; 0 | 33,044; 0; 0 |
+| the API | 4,342; 0; 0 | 4,306; 0; 0 |
+| the bridge | 10,015; 0; 0 | 8,352; 0; 0 |
+| kills, pauses, isolations, wipes, old disks, replays | 26, 5, 12, 7, 6, 46 | 20, 4, 9, 4, 5, 45 |
+| furthest from the batch when settled | 3.6 mm, 0.36 mrad | 2.7 mm, 0.35 mrad |
+| least sigma over the batch's | 1.048 | 1.048 |
+| inside 95%: snapshot, pose, nearby, relative | 95.0, 97.6, 96.9, 96.5 | 95.7, 96.2, 95.2, 93.6 |
+| seconds to settle: each half, all, after replays | 9, 12, 12, 7 | 8, 8, **71**, 9 |
+| p99 of a post, and of `/v1/pose` | 0.3 s, 9 s | 0.1 s, 16 s |
+
+**The 71 s are not for lack of cores alone.** Slow probes had put off the fleet's stop, so all 40 robots started again just as the drive ended, and no fault followed that.
+The backlog then took about 20 s of full cores. For the next 20 s the cores were half idle while the last evidence spread, and the final solves took 25 s more. I didn't find what the idle part waits for.
+
+## The counts at the freeze
+
+At f16852ca, with seed 2, on five cores. Each run has 150,000 measurements. Besides the fleet's stop, 2D had 22 kills, 5 pauses, 11 isolations, 5 wipes, 6 old disks and 46 replays, and 3D had 20, 4, 9, 4, 5 and 45.
+
+| promise | what is checked | 2D: made, wrong, late | 3D: made, wrong, late |
+| --- | --- | --- | --- |
+| 1 | Acknowledgements stand, logs read back, a used `seq` is refused, and nothing is used before it is posted | 21,508; 0; 0 | 20,364; 0; 0 |
+| 2 | No range is named twice. Replays and restarts change no evidence, mean or variance | 22,192; 0; 0 | 21,510; 0; 0 |
+| 3 | No answer of seven kinds is tighter than the batch. No estimate is over 6 sigma from the truth, and each kind's ellipses hold 85% in one run | 139,960; **1**; 0 | 131,411; 0; 0 |
+| 4 | Each group settles in 30 s, with all its evidence and no false measurement, within 1 cm and 1 mrad | 43,050; 0; 0 | 40,485; 0; **2** |
+| 5 | A running robot answers, cut off or not, from all that it has held, with its newest pose and true ages | 28,267; 0; 0 | 35,474; 0; **5** |
+| the API | No engine fails, and settled robots list their peers' newest poses | 4,326; 0; 0 | 3,929; 0; 0 |
+| the bridge | No detection counts twice, each step is the odometry's, and each transform fits a published pose | 7,376; 0; 0 | 6,926; 0; 0 |
+
+| | 2D | 3D | promised |
+| --- | --- | --- | --- |
+| calls | 14,781 | 22,825 | |
+| furthest from the batch when settled | 2.7 mm, 0.36 mrad | 3.2 mm, 0.35 mrad | 10 mm, 1 mrad |
+| least sigma over the batch's | 1.049 | 1.048 | 1 |
+| inside 95%: snapshot, pose, nearby, relative | 95.3, 96.7, 97.0, 97.4 | 97.0, 97.6, 95.5, 94.9 | 95 over many runs |
+| seconds to settle: each half, all, after replays | 9, 12, 18, 6 | 30, not seen, **164**, 13 | 30 |
+| p99 of a post, and of `/v1/pose` | 0.7 s, 20 s | 0.4 s, 41 s | |
+| the cores were busy | 76% | 95% | |
+
+**The one wrong** is the bridge's pose, of which 84.5% of 110 were inside their ellipses. All 17 misses are in a row, along about 10 m of tunnel. The batch solution misses there too: at three of those poses its χ² is 7.3, 16.4 and 9.1,
+where the bridge's is 6.6, 14.9 and 10.8. So it is one unlucky draw of the noise, and no fault of the robot's. The floor stays at 85%.
+
+**The late ones** came with the cores 94 to 100% busy. Five calls got no answer in 60 s. One half was watched for only 10 s, since its last posts had waited behind slow probes.
+Sixteen robots in 3D on the same cores (e1cca275, seed 3) missed nothing, and settled in 6 to 28 s. So five cores are too few for this fleet.
+Every query that isn't quick costs a solve, and a robot that is short of cores goes on giving those half its time.
+
+**The checker can fail.** `--plant` spoils the record once for each of 36 checks, as by one lost `seq`, a variance 0.2% smaller after a replay, or a mean 15 mm off. Each was found by the check that it was meant for, in the 2D record above and in that of sixteen robots.
+
+## Earlier runs, and what they found
+
+| commit | run | wrong | late |
+| --- | --- | --- | --- |
+| e6bb9a72 | 2D, seed 1, with about three times the queries to quiet robots | none | one rest, 39 s |
+| e6bb9a72 | 3D, the same | none; my solver left one snapshot unjudged | three rests, up to 169 s, and 167 calls |
+| e95c899f | 2D, seed 2 | **two quick `/v1/nearby` listed a misread tag, 42 m from its place** | none |
+| e95c899f | 3D, seed 2, on cores that other work shared | one snapshot beside a linkage; see below | one rest, 205 s |
+
+- **A misread id that the map didn't have yet** was taken for a new tag by the quick answer, though it lay on another tag's spot. A solve of the same log rejected it. af83cb07 makes such a call wait, and it has not come back.
+- **After a halt of 173 s** `/v1/pose` allowed for a gyro's bias over the whole halt, and gave a sigma of 2.8 m among tags. That was safe but useless. The same commit makes it wait.
+- **A linkage with two solutions.** Two local frames hung between the mine's frame and a survey, by two, two and one tags. That can be put together in two ways. The robot had one and my solver the other, which put a tag 69 mm apart,
+  with 0.7 times the sigma. From another start my solver gave the robot's answer, and the truth was inside the robot's ellipse. But nothing makes its error bars cover the other way, which was 2.4 sigma off. It was seen in one unsettled snapshot, and is open.
+- The manual didn't say that the bridge's `t` counts from its first odometry, or that `given_seq` is left out where it equals `seq`. Now it does.
+
+## What I got wrong, and changed after seeing results
+
+- A damping of 10⁻⁷ doesn't hold a frame that nothing ties, since numerical Jacobians push it about. Nor does a prior of 30 rad, whose rounding gave five false alarms of covariances that were 45 times too tight at worst. It is now 30 m and 0.3 rad.
+- I first held `/v1/robots` and a peer's poses against the asker's evidence at any time. They rest on their owner's too, so they are now set beside the batch only when settled, and beside the truth always.
+- I first asked the bridge's transform to be within 1 m of the truth. It was 1.5 m off after its starved robot had given no pose for minutes, which the manual allows. It must now fit a published pose to 1 mm.
+- Coverage is judged only over 100 estimates or more, and a pose that the bridge repeats counts once. A 504 after 20 s of a peer's silence counts as late.
+- The first load of queries was cut, since it left no time for the faults of the second drive. Its runs are in the table above.
+
+## Old data, the old manual and installation
+
+These ran on the engine of f16852ca, or within a few commits before it.
+
+| what | result |
+| --- | --- |
+| Three disks from shifts of 400, at minute 15, hour 4 and hour 6 | The same evidence as 0.6.0 gives for them (25, 401 and 585 million measurements), as many rejections, and the same tags and poses to 10⁻⁸ mm |
+| Eight robots of 0.5.0, and of 0.6.0, killed in mid-shift | With one robot gone and one killed thrice as it opened its log, the rest lost none of about 34,500 measurements. A further shift from each folder passed its audit |
+| The programs in 0.6.0's manual, with its examples | All ran, on other ports. The blocks that install the project, run its tests or call `evo` were left out |
+| The demo outside the checkout, from a wheel and from a `git+file` URL | Both exit with 0, in 163 and 140 s with their compilation |
+
+## What it doesn't check
+
+It doesn't judge estimates in local frames, `protection_m`, clearance, moved tags, false priors, sensors that are out of calibration, renamed drives or real power losses. The audit and the fault search do, but for the last, which has [its own entry](real-power-losses.md).
+Its noise is Gaussian and as stated. Only some of each snapshot's covariances are set beside the batch's, though all its means are.
