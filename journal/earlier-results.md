@@ -1,6 +1,6 @@
 # Results of earlier releases
 
-The results page had these until release 0.6. The whole shift has not been run again. The public sets are here for comparison with [today's](../docs/results.md#public-data-sets).
+The results page had the first two sections until release 0.6, and the last two in that release. They are here for comparison with [today's](../docs/results.md).
 
 ## A whole shift
 
@@ -80,4 +80,62 @@ At 7144f7e, on 8 cores of AMD EPYC, 126 GiB:
 
 ```text
 python benchmarks/data_sets.py $DRIFTMAP_DATA --jobs 3
+```
+
+## Large fleets, in 0.6.0
+
+The main job: 400 robots in `underfold`, a flat mine, for 15 minutes. It ran once, on idle cores, and kept promise 4 with 0.1 s to spare. The [known issues](../docs/known-issues.md) have shorter runs that missed it.
+
+Each row is one run of real processes. Promises 1 to 5 each held (y), broke (N) or went unchecked (?).
+CPU is for a robot-second; it and memory are of the shift's last minute, unless the column says otherwise.
+
+| run | promises | settled, s | last unsettled, s | floor, s | state floor, s | groups, hops | worst, mm | least sigma ratio | false kept, good rejected | staleness p50, p99, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| underfold-95127 | yyyyy | 29.9 | 19.3 | 14.7 | 1.7 | 1, 36 | 2.3 | 1.002 | 0, 0 | 16, 32 |
+
+| run | link p99, most, kbps | sent, kB a robot-s | ack p99, ms | worst feed lag, s | whole-run CPU, ms | peak memory p50, most, MB | CPU all, robots alone, ms | memory p50, most, MB | restart p50, most, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| underfold-95127 | 22, 51 | 5.98 | 223 | 4.4 | 54.6 | 111, 134 | 66.6, 64.0 | 110, 121 | 1.11, 1.11 |
+
+At ed17f9c, on 32 cores of AMD EPYC, 126 GiB:
+
+```text
+python -m benchmarks.full_size run underfold --seed 95127 --settle 45 --out ...
+```
+
+## Public data sets, in 0.6.0
+
+Two fleets ran at once on these cores, while the rest of the machine was busy, so the times are longer than idle cores would give. The run was stopped before its table of errors from the truth.
+
+| set | robots | promises | settled, s | floor, s | from batch, mm | mrad | cost | best known | rejected | sigma ratio: least | median | noise scale | sent, kB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| intel | 5 | held | 4.4 | 2.3 | 0.15 | 0.01 | 22.5021 | 22.5021 | 0 of 789 | 1.050 | 1.10 | 1.00 | 382 |
+| CSAIL | 5 | held | 3.5 | 0.8 | 0.04 | 0.00 | 20.2018 | 20.2018 | 0 of 131 | 1.050 | 1.05 | 1.00 | 184 |
+| MIT | 5 | held | 3.5 | 0.4 | 0.25 | 0.00 | 20.6035 | 20.6035 | 0 of 24 | 1.050 | 1.23 | 1.00 | 130 |
+| kitti_05 | 5 | held | 3.3 | 0.4 | 0.07 | 0.00 | 78.5519 | 78.5519 | 0 of 70 | 1.050 | 1.14 | 1.00 | 121 |
+| input_INTEL_g2o | 5 | held | 4.9 | 1.4 | 0.04 | 0.00 | 107.919 | 107.919 | 0 of 260 | 1.050 | 1.07 | 1.00 | 242 |
+| manhattanOlson3500 | 5 | held | 5.1 | 2.1 | 0.04 | 0.00 | 73.0394 | 73.0394 | 0 of 2103 | 1.050 | 1.05 | 1.00 | 497 |
+| city10000 | 5 | held | 20.9 | 16.5 | 0.01 | 0.00 | 255.994 | 255.994 | 0 of 10692 | 1.050 | 1.05 | 1.00 | 2,301 |
+| smallGrid3D | 5 | held | 2.8 | 0.3 | 0.01 | 0.00 | 517.925 | 517.925 | 0 of 177 | 1.050 | 1.16 | 1.00 | 107 |
+| sphere2500 | 5 | held | 11.0 | 4.6 | 0.03 | 0.00 | 675.701 | 675.701 | 0 of 2454 | 1.050 | 1.09 | 1.00 | 1,168 |
+| parking-garage | 5 | held | 13.8 | 12.1 | 1.25 | 0.01 | 0.634192 | 0.634192 | 0 of 4619 | 1.050 | 1.05 | 1.00 | 1,584 |
+| cubicle | 5 | **4 broken** | 41.9 | 12.4 | 0.00 | 0.00 | 1052.26 | 1454.66 | 30 of 11525 | 1.050 | 1.06 | 1.00 | 2,658 |
+| unordered | 5 | held | 2.8 | 0.1 | 0.16 | 0.01 | 0.0579859 | 0.0579859 | 0 of 21 | 1.050 | 1.14 | 1.00 | 66 |
+| dlr | 5 | held | 29.4 | 5.8 | 0.02 | 0.00 | 28428.8 | 28428.8 | 0 of 14313 | 1.219 | 12.41 | 1.42 | 1,422 |
+| victoriaPark | 5 | held | 12.4 | 1.9 | 2.26 | 0.17 | 3092.06 | 3092.06 | 0 of 3644 | 1.051 | 4.16 | 1.00 | 457 |
+| dgs_4robots | 4 | held | 2.3 | 0.3 | 0.00 | 0.00 | 2.77661 | 2.77661 | 0 of 112 | 1.050 | 1.10 | 1.00 | 56 |
+| dgs_49robots | 49 | held | 12.7 | 0.7 | 0.01 | 0.00 | 30.2875 | 30.2875 | 0 of 728 | 1.050 | 1.40 | 1.00 | 6,758 |
+| pcm_spoiled_8robots | 8 | held | 3.7 | 0.4 | 0.01 | 0.00 | 160.363 | 160.363 | 112 of 224 | 1.050 | 1.05 | 1.00 | 274 |
+| mit_tunnels | 8 | **4 broken** | 118.4 | 3.8 | 0.63 | 0.01 | 47885.4 | 2205.88 | 1637 of 4891 | 1.050 | 3.09 | 2.77 | 1,981 |
+| kth_r3_00_d06_d09_d10_wifi | 3 | **4 broken** | - | 0.7 | 0.18 | 0.00 | 1792.24 | 1615.02 | 69 of 663 | 1.050 | 3.55 | 1.00 | 612 |
+| kth_r3_00_d06_d09_d10_proradio | 3 | **4 broken** | 61.0 | 0.7 | 0.12 | 0.00 | 2736.42 | 2602.06 | 116 of 1277 | 1.050 | 3.03 | 1.00 | 733 |
+| kth_r3_01_n01_n04_n05_wifi | 3 | **4 broken** | - | 2.1 | 0.30 | 0.00 | 1192.86 | 1280.78 | 85 of 686 | 1.050 | 1.09 | 1.00 | 695 |
+| ntu_r3_02_d02_n04_n13_wifi | 3 | held | 13.9 | 0.4 | 0.29 | 0.00 | 2187.7 | 2187.7 | 30 of 740 | 1.050 | 1.60 | 1.00 | 393 |
+| ntu_r3_02_d02_n04_n13_proradio | 3 | **4 broken** | 12.2 | 0.1 | 0.14 | 0.00 | 2637.53 | 2637.53 | 35 of 908 | 1.050 | 1.54 | 1.00 | 425 |
+| MRCLAM_Dataset7 | 5 | **4, 5 broken** | - | 1.7 | - | - | - | 13868.5 | 0 of 0 | 1.050 | - | 1.00 | 1,187 |
+
+At 522aa6a, on 4 cores of AMD EPYC, 126 GiB:
+
+```text
+python benchmarks/data_sets.py $DRIFTMAP_DATA --jobs 2
 ```

@@ -141,3 +141,19 @@ Sending is no wait of a robot's own. The tightest cut was busy for 21.7 s, where
 **The machine was busy before the stop.** For 13 minutes the fleet was in 2 to 8 radio groups, but for minute 8, and took 29 to 41 ms a robot-second. In the last two it took 51 and 59, during a heal on a busy host. With the harness that is 25 cores, and the guest got only 26 of its 32,
 with 300 threads queued for them. So the feed was 13 s behind at the stop, and one engine 18 s. The first 19 s of the settling are that backlog: 30 increments and 20 to 60 records a second for each robot.
 The shifts of two minutes, which settled in 15 to 18 s, had hidden this. I first blamed the fleet's being one group, but it was that in minute 8 too, at 37 ms. What stands in the way is the slack of CPU in mid-shift, and only then the stop itself.
+
+## Against the last release, once the engine was final
+
+`python -m benchmarks.full_size run underfold --seed 82651 --set duration_s=120 --settle 45`: 400 robots, untraced, in turns on one otherwise idle machine of 32 cores.
+
+| run | commit | promises | settled, s | the host kept its cores waiting, s | CPU in the last minute; whole run, ms a robot-second | memory, median; most, MB | sent, kB a robot-second | ack p99, ms | worst feed lag, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.6.0 | **4 broken**, 3 not checked | never | 2,857 | 67.3; 104.1 | 65; 79 | 13.11 | 3,776 | 16.3 |
+| 2 | f16852ca | all held | 19.5 | 2 | 41.6; 63.3 | 64; 84 | 10.42 | 169 | 2.3 |
+| 3 | 0.6.0 | all held | 24.6 | 2 | 51.5; 73.3 | 71; 98 | 11.70 | 138 | 2.3 |
+| 4 | f16852ca | all held | 19.9 | 5 | 47.1; 67.1 | 65; 88 | 10.56 | 208 | 3.4 |
+| 5 | 0.6.0 | all held | 25.6 | 10 | 54.0; 77.5 | 72; 98 | 11.77 | 237 | 2.5 |
+| 6 | f16852ca | all held | 20.2 | 11 | 52.1; 68.6 | 66; 89 | 10.49 | 182 | 3.2 |
+
+Run 1 was starved by its host, and its command was stopped after 640 s, so it says nothing of the code. Against the other two, the fleet settles 5 s sooner, of which up to 2 s come from announcing the pause. It takes about a tenth less CPU over the whole run, and sends a tenth less.
+The ranges of the last minute's CPU overlap. The feed lags no less, and at each stop of f16852ca one engine was 4 to 5 s behind.
