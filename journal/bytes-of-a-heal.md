@@ -4,7 +4,7 @@
 
 **Method.** The run's tape was [replayed](exchange-at-the-stop.md) through 400 exchanges, in virtual time, with wakes 30 ms late. A replay takes five minutes, so nearly every figure is one draw, and like draws differ by about half a second.
 An *old heal* is that tape without the records that only a young map has, and with the closures that the world makes in the last five minutes of hour 8, on the same links. Their asks and answers are modelled, and so is each owner's last word.
-Its sums are still the young map's 101 kB. **It is a model, and no real run of hour 8 was measured.**
+Its sums are still the young map's 101 kB. **It is a model.** [The one real run of hour 8](borrowed-machines.md#the-whole-shift-on-fifty-machines) had none of these changes.
 
 ## The young heal had two critical paths
 

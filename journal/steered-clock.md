@@ -48,12 +48,17 @@ The smoothing is for many machines, where the worst of 40 noisy readings would a
 | the speed follows | machines | speed | cores busy |
 | --- | --- | --- | --- |
 | the worst machine, at 0.2 s | 50 | 2.5 to 3.8 | about 20% |
-| **the median machine at 0.2 s, and the worst at 1.6 s** | 50 | 5 | about 35%, and 90% with the host's share on the worst five |
-| the same | the 25 whose hosts took least | 6.3 | |
+| the median machine at 0.2 s, and the worst at 1.6 s | 50 | 5 | about 35%, and 90% with the host's share on the worst five |
+| the same | the 25 whose hosts had taken least | 6.3 at first, and 3.5 ten minutes later | about 50% |
+| the median at 0.4 s, and the worst at 6 s | 50 | 8 at first, and 4.6 in the second hour | about 33% |
+| **the same, but one machine in 16 may lag by 8 times as much** | the same 50, in the same shift | 7.2 in the minutes after the change | about 50% |
 
 A machine whose host is busy wakes late, so it has a steady lag of some 60 real ms that no slower clock removes. At 0.2 s of the shift, that alone capped the speed at 3.
-We had guessed that more machines would be quicker. But every machine has the same number of robots, so the worst one sets the pace, and the worst of 50 is worse than the worst of 25. Half the cores gave more speed.
-The 1.6 s and the relays' 3 s were first guesses, and were not varied. Dealing robots to machines by their speed was not built.
+Every machine has the same number of robots, so the worst one sets the pace. I guessed that bad hosts stay bad, and kept the best 25 machines, at half the price. Ten minutes later three of those had lost 31 to 47%: the bursts move.
+So no choice of machines helps, and the few that are starved must be let fall behind. A second cause was one robot's solve of 4 to 10 real seconds, which at 7 times real time passes the limit of 30 s, and which a slower clock doesn't shorten.
+
+**The price is staleness.** Its median rose from 21 to 28 s, and its p99 from under 40 s to 50 to 300 s in many minutes, since a starved machine's robots report late. The limits were each tried once, and were chosen to finish that run.
+Dealing robots to machines by their speed would be the better cure, and was not built.
 
 ## What failed
 
