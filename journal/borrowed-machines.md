@@ -52,3 +52,50 @@ Twelve machines of two cores are enough to have some that are not among the firs
 
 **Question.** Do 400 robots finish 8 hours and keep the five promises, what grows at that size, and does a power loss of a tenth of the machines lose anything? One machine of 32 cores would take five hours for the shift alone, and can't hold the audit.
 Fifty machines of 8 cores give each robot a core, which should end the shift and its audit in about an hour. The shift can be resumed, so the rehearsal's question is asked here too, in its first third.
+
+**The answer: it finishes, but it is not flat, and it settles in 39.8 s.** Promises 1, 2 and 5 held, promise 4 was broken by its time, and promise 3 is unchecked.
+
+`python -m benchmarks.full_size run 8-hours --seed 58211`, with the engine of c6f908cc and the clock's limits of fe73a563. The first machine was started again in minute 93, to take the steering of 6cc87069.
+Each of 50 machines had 8 cores and 8 robots, and their hosts took up to 64% of their time in bursts. It is one run. It lacks the later cuts in memory, raw pieces and the bytes of a heal, so those are unmeasured at this size.
+The fleet was split at the end of 478 of the 480 minutes. The shift took 98 minutes, the last ten in real time, and the audit 896 s.
+
+| promise | verdict |
+| --- | --- |
+| 1 | Held: 824,697,885 acknowledged measurements read back unchanged |
+| 2 | Held: 400 beliefs after a replay, and 50 after a restart |
+| 3 | **Unchecked.** 482 of 14.5 million covariances were under the audit's upper bound on the batch's, by at most 0.05% in sigma, and its 300 s did not prove them. The median ratio was 1.050, and 96.9% of the ellipses held the truth |
+| 4 | **Broken: 39.8 s.** The worst error was then 3.99 mm. Half of the robots had given a settled answer by 34.1 s, and 90% by 34.9. The tightest cut was busy for 22.7 s, where what differed needs 4.7 |
+| 5 | Held |
+
+All 143,271 false measurements were rejected, and 8 of 594 million true ones.
+
+| | hour 1 | hour 2 | hour 4 | hour 6 | hour 8 | hour 8 over hour 1; the aim is 1.25 |
+| --- | --- | --- | --- | --- | --- | --- |
+| speed | 7.2 | 6.2 | 6.1 | 5.2 | 4.1 | |
+| CPU, ms a robot-second | 53 | 64 | 79 | 83 | 97 | **1.83** |
+| sent, kB a robot-second | 4.7 | 4.7 | 4.9 | 4.6 | 5.1 | 1.10 |
+| memory, median, MB | 146 | 175 | 235 | 279 | 318 | **2.18** |
+| staleness, median, s | 24 | 26 | 29 | 28 | 29 | 1.22 |
+| staleness, p99, s | 45 | 56 | 116 | 68 | 168 | **3.71** |
+| a pose that takes a solve, ms | 616 | 981 | 1,330 | 1,690 | 2,050 | **3.33** |
+| a restart, s | 0.8 | | | | 3.9 | **4.99** |
+| sums | 395 | 417 | 490 | 431 | 490 | 1.24 |
+| raw records | 2,660 | 3,840 | 5,670 | 6,890 | 8,020 | **3.02** |
+
+The sums and the bytes are flat. The raw records are not, and solves, starts and memory follow them; at minute 158 [three quarters were promoted closures and conditionals](old-ground.md).
+The p99 of staleness is partly the price of [letting starved machines fall behind](steered-clock.md): it was 26 to 37 s in the last nine minutes, in real time.
+
+**A power loss.** In minute 211, five machines lost power within 3 s, and were given their command again about 10 s later. They rejoined within 6 to 17 s of that, and lost nothing.
+A minute's p99 of acknowledgements, in the whole fleet, had a median of 156 ms in the ten minutes before, and 109 in the eight after. That of `/v1/pose` was 10.2 and 7.6 s, which is no credit: the timeline asks it on the heels of a solve.
+
+**An empty disk.** A robot that was wiped at 27,000 s gave the whole map after 19 real seconds, and had fetched 4.1 MB from 16 neighbours. The clock ran at about 4, so that is some 75 s of the links' time, where the aim is 60.
+
+**Planners.** In minute 471, in real time, 20 callers asked each of two robots five times a second, for 12 s a call. The medians were 2 to 3 ms. The p99s were 21 and 27 ms for `/v1/pose`, 34 and 44 for `/v1/nearby`, and 54 and 66 for `/v1/relative`. The aim is 20.
+
+**The audit** spent 300 s on those covariances, and 245 s on two queries. For each it made the true poses of all 400 robots anew, on one core. Neither is mended.
+
+**The cost** was 772 core-hours for this run, and 918 with three starts that were given up.
+
+- The first two found that [the worst machine set the clock's pace](steered-clock.md).
+- The third ran for 83 minutes of the shift on 25 machines. I stopped and resumed it in minute 65 to change a limit, and the sums went from 386 to 1,120 and stayed there. That was [a bug in the seals of a fleet that restarts](old-ground.md), which 12 robots then showed too.
+- I had planned two whole runs, the second on the final code. I had reckoned on 10 times real time from 80 robots on one quiet machine, and there was time and budget for one.
