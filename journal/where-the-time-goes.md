@@ -142,7 +142,7 @@ Sending is no wait of a robot's own. The tightest cut was busy for 21.7 s, where
 with 300 threads queued for them. So the feed was 13 s behind at the stop, and one engine 18 s. The first 19 s of the settling are that backlog: 30 increments and 20 to 60 records a second for each robot.
 The shifts of two minutes, which settled in 15 to 18 s, had hidden this. I first blamed the fleet's being one group, but it was that in minute 8 too, at 37 ms. What stands in the way is the slack of CPU in mid-shift, and only then the stop itself.
 
-## Against the last release, once the engine was final
+## Against the last release, at f16852ca
 
 `python -m benchmarks.full_size run underfold --seed 82651 --set duration_s=120 --settle 45`: 400 robots, untraced, in turns on one otherwise idle machine of 32 cores.
 
@@ -157,3 +157,17 @@ The shifts of two minutes, which settled in 15 to 18 s, had hidden this. I first
 
 Run 1 was starved by its host, and its command was stopped after 640 s, so it says nothing of the code. Against the other two, the fleet settles 5 s sooner, of which up to 2 s come from announcing the pause. It takes about a tenth less CPU over the whole run, and sends a tenth less.
 The ranges of the last minute's CPU overlap. The feed lags no less, and at each stop of f16852ca one engine was 4 to 5 s behind.
+
+The same for `halves --seed 82652 --set duration_s=80`, on another such machine. The halves were apart for 80 s, and not for the case's own five minutes.
+
+| run | commit | promises | settled, s | the host kept its cores waiting, s | CPU in the last minute; whole run, ms a robot-second | memory, median; most, MB | sent, kB a robot-second | ack p99, ms | worst feed lag, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.6.0 | **4 broken** | 31.6 | 18 | 37.8; 76.3 | 49; 54 | 10.43 | 248 | 2.6 |
+| 2 | f16852ca | all held | 28.8 | 31 | 33.5; 65.6 | 47; 54 | 10.14 | 180 | 1.6 |
+| 3 | 0.6.0 | **4 broken** | 32.4 | 8 | 37.3; 73.2 | 48; 57 | 10.58 | 102 | 1.3 |
+| 4 | f16852ca | **4 broken** | not in 51 | 1,069 | 31.6; 75.7 | 47; 56 | 10.90 | 156 | 1.9 |
+| 5 | 0.6.0 | **4 broken** | 32.1 | 12 | 34.7; 69.3 | 49; 54 | 10.41 | 88 | 1.3 |
+| 6 | f16852ca | all held | 27.9 | 2 | 31.5; 62.5 | 47; 59 | 10.22 | 102 | 1.3 |
+
+Runs 2 and 6 settled 3 to 4 s sooner than 0.6.0, of which up to 2 s again come from announcing the pause. The floor for what was sent is 18 to 20 s in all six.
+In run 4 a robot still lacked four measurements of robot 0, the first a closure that robot 0 had stored and not yet joined. Its host starved it, which is the likely cause, but its logs were not kept to show that.
