@@ -38,7 +38,7 @@ In another run's third hour they took 35 to 93 kB. There, five minutes of the wh
 
 | change | gain by itself |
 | --- | --- |
-| A robot's only life answers strangers at once | It takes the first critical path away. A test shows the answer during a stalled download, but 400 real robots were not timed with it |
+| A robot's only life answers strangers at once | It takes the first critical path away. A test shows the answer during a stalled download, and with all these changes the same 400 real robots took 33.4 s for 36.7 (aa5b93df, one run, untraced where the first was traced). The floor for what was sent was still 26.5 s |
 | A `Done` that awaits an absent peer is not taken back when that peer returns, since every holder sees that it is out of date | One state fewer for each such robot. In hour 8 that is about 320 states, or 21 kB, if none is replaced on its way. Counted, and not timed |
 | A waiting list of links takes only its own room ahead of the sums. It had let all records go first, so states that were about to be replaced took a quarter of the narrowest cut | The old heal without its closures' terms: 25.2 s to 24.5 |
 | After the stop, offers follow each other after one nap, and not three | The sums are about 1 s sooner at the 17th hop. With the last row, 25.2 and 25.3 s became 24.0 and 24.4, though each of those two runs had one of the losing changes below too |

@@ -171,3 +171,8 @@ The same for `halves --seed 82652 --set duration_s=80`, on another such machine.
 
 Runs 2 and 6 settled 3 to 4 s sooner than 0.6.0, of which up to 2 s again come from announcing the pause. The floor for what was sent is 18 to 20 s in all six.
 In run 4 a robot still lacked four measurements of robot 0, the first a closure that robot 0 had stored and not yet joined. Its host starved it, which is the likely cause, but its logs were not kept to show that.
+
+## The whole main job at aa5b93df
+
+`python -m benchmarks.full_size run underfold --seed 39157`, untraced, once, on idle cores, settled in **18.8 s** and kept all five promises. The feed was at most 2.4 s behind, and the floor for what was sent was 6.7 s.
+A robot-second took 43 ms over the run. The run of 32.1 s above had another seed and a busy host, so the difference is no measure of the changes between them.
