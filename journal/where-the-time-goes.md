@@ -110,7 +110,7 @@ On this seed 0.6.0 also inflates its error bars, to a median of 1.16 times the b
 ## The whole 15 minutes
 
 `python -m benchmarks.full_size run underfold --seed 51877 --settle 45 --timeline`, at b75e4dc1: 400 real robots on one machine of 32 cores, for the case's own 15 minutes. One run.
-Until minute 13 the lead's checks used up to eight cores at the lowest priority. From then on nothing else ran.
+Until minute 13 tests used up to eight cores at the lowest priority. From then on nothing else ran.
 
 It took **32.1 s, which breaks promise 4, where the limit is about 4.5 s,** counted as [above](#the-quiet-run-of-e9d2eb4c). The other four promises held.
 
