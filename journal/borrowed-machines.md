@@ -99,3 +99,8 @@ A minute's p99 of acknowledgements, in the whole fleet, had a median of 156 ms i
 - The first two found that [the worst machine set the clock's pace](steered-clock.md).
 - The third ran for 83 minutes of the shift on 25 machines. I stopped and resumed it in minute 65 to change a limit, and the sums went from 386 to 1,120 and stayed there. That was [a bug in the seals of a fleet that restarts](old-ground.md), which 12 robots then showed too.
 - I had planned two whole runs, the second on the final code. I had reckoned on 10 times real time from 80 robots on one quiet machine, and there was time and budget for one.
+
+## The whole shift again
+
+**Question.** Does the whole shift keep promise 4 with the later changes to a heal and a late solve, and does the mended audit prove promise 3? Only a model of an old heal can be run on one machine, and no map there is old enough to strain the proof.
+The first run's pace was set by starved machines, each with a robot on every core and the harness beside them. So this one has 58 machines of 8 cores, with at most 7 robots on each.
