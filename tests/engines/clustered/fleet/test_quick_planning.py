@@ -2,7 +2,6 @@
 
 import json
 from functools import partial
-from itertools import starmap
 
 import numpy as np
 import pytest
@@ -54,10 +53,13 @@ def test_a_healthy_vehicle_gets_nearly_the_solves_answer_without_one(dim, manner
 
 @pytest.mark.parametrize("seed", [6, 8, 9])
 def test_no_mistake_leaves_it_far_off_or_too_narrow(seed):
-    """A peer's sum may dispute a tag, which an answer that says that it lacks that news can't cover."""
-    for quick, full in (quick_and_full(table) for table in turns(mixed_logs(seed))):
-        for sigmas, least, _ in starmap(compared, pairs_in([(quick, full)])):
-            assert sigmas < 4 and (least > 1 / 1.05 or quick["unsolved_news"])
+    """A peer's sum may bring a dispute or a conflict, which an answer that lacks that news can't cover."""
+    for table in turns(mixed_logs(seed)):
+        quick, full = quick_and_full(table)
+        for some, every in pairs_in([(quick, full)]):
+            sigmas, least, _ = compared(some, every)
+            is_excused = quick["unsolved_news"] and (every.get("disputed") or table.status(0).conflicts)
+            assert sigmas < 4 and (least > 1 / 1.05 or is_excused)
 
 
 def test_a_named_tag_has_the_solves_protection_level():
