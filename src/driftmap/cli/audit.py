@@ -13,6 +13,8 @@ from driftmap.cli.run import conclude
 
 def audit(
     folder: Annotated[Path, typer.Argument(metavar="DIR", help="The --out folder of a finished run.")],
+    # It checks the unsettled answers that the limit of 300 s left out. It is off because each takes a batch
+    # solve. Use it when the report calls a promise unchecked for that reason. See journal/switches.md.
     every_answer: Annotated[
         bool, typer.Option("--every-answer", help="Solve each distinct evidence, with no time limit.")
     ] = False,

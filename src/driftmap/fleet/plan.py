@@ -29,8 +29,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     seed: int | None = None
     overrides: dict[str, Any] = {}
     engine: str = "clustered"
+    # "max" ran 8 robots 4.5 to 8 times as fast. It is off because news is then staler and calls slower than
+    # a real fleet's. Use it for shifts of hours, with `real_time_s`. See journal/steered-clock.md.
     speed: float | Literal["max"] = 1.0
-    real_time_s: float = 0.0  # This much of the shift's end runs in real time, whatever the speed.
+    # This much of the shift's end runs in real time, which lets a fast shift's backlog drain. It costs that
+    # long, so give it a few minutes only if the settling is to be timed. See journal/shift-clock.md.
+    real_time_s: float = 0.0
     settle_s: float | None = None  # None: stay up until told to stop.
     hosts: list[str] = msgspec.field(default_factory=lambda: ["127.0.0.1"])
     base_port: int | None = None  # None: any free ports, which suits only a fleet on one machine.

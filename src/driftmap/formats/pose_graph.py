@@ -32,7 +32,9 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sigma_m: Sigma | None = None  # These two stand in for matrices that are missing.
     sigma_rad: Sigma | None = None
     lone_edges: LoneEdges = None  # What the only edge between two paths is.
-    sightings: Literal["trusted", "judged"] | None = None  # Unset, all are trusted but the contradicted.
+    # Unset, all are trusted but the contradicted. "judged" also finds subtler wrong ids, but moves the map
+    # off the file's own optimum. Set it when a note suspects some. See journal/trust-in-files.md.
+    sightings: Literal["trusted", "judged"] | None = None
     skip_tags: str = ""  # Separated by commas.
 
     @classmethod

@@ -32,7 +32,9 @@ def open_source(
     """Opens a built-in scenario, a scenario file, a recording, a data set or bags. Raises `InputError`.
 
     `overrides` holds a scenario's dotted keys, or a data set's `Options`. Any input takes a `Radio`'s.
-    `keyframes` is what becomes of a recording's, unless `overrides` has that key.
+    `keyframes` is what becomes of a recording's, unless `overrides` has that key. With "steps" its path is
+    summed: some 100 raw records an hour for 103,000. That is off because it changes the `seq`s and drops
+    poses. Set it for more than a minute of such odometry. See journal/keyframes-as-steps.md.
     """
     path, overrides = Path(name_or_path), overrides or {}
     paths = [path, *map(Path, more_bags)]

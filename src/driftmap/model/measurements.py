@@ -69,6 +69,8 @@ class Sighting(Noisy, tag="sighting", kw_only=True):
     pose: Id
     landmark: Id
     model: Literal["range_bearing", "position", "pose"] = "range_bearing"
+    # It keeps the long tails of real sensors, without which two public sets ended 1 m off. It is off because
+    # a misread id is then believed. Set it where ids were checked. See journal/trusted-sightings.md.
     trusted: bool = False
 
 
@@ -78,7 +80,7 @@ class Closure(Noisy, tag="closure", kw_only=True):
     pose: Id
     peer: Id
     peer_pose: Id
-    trusted: bool = False
+    trusted: bool = False  # As for a sighting. See also journal/limits-of-trust.md.
 
 
 class PeerSighting(Noisy, tag="peer_sighting", kw_only=True):

@@ -44,6 +44,8 @@ class MineSettings(Section, frozen=True):
     units: Units | None = (
         None  # Of centre lines with no crs. Unset, they are metres unless no mine's could be.
     )
+    # Turn it on for a drawing whose junctions have no vertex, or else its tunnels don't meet. It is off
+    # because lines that cross in plan may pass over each other. See journal/switches.md.
     join_crossings: bool = False
 
 
@@ -136,13 +138,15 @@ class RadioSettings(Section, frozen=True):
     outages: Share = 0.0
     outage_s: Annotated[float, Meta(ge=1, le=1e6)] = 180.0
     recovers: bool = True  # Whether links that flap or are out come up when the measurements stop.
-    shared_channel: bool = False
+    shared_channel: bool = False  # All in range take turns. It also sets the robots' switch of that name.
 
 
 class StationSettings(Section, frozen=True):
     """Fixed radios. Zero means none, and no backbone."""
 
     spacing_m: Annotated[float, Meta(ge=0, le=1e7)] = 0.0
+    # Wires between 17 radios halved the bytes on the air, and the settling took 6.5 s for 11. There are none
+    # unless the mine has laid them. See journal/fixed-radios.md.
     backbone_kbps: Annotated[float, Meta(ge=0, le=1e7)] = 0.0
 
 

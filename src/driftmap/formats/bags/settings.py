@@ -45,7 +45,9 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     poses_per_s: Annotated[float, msgspec.Meta(gt=0, le=1000)] = 10.0
     longest_gap_s: Annotated[float, msgspec.Meta(gt=0)] | None = None
     sigma_m: Sigma | None = None
-    sigma_rad: Sigma | None = None  # Of a tag's rotation. With none, sightings give only positions.
+    # Of a tag's rotation, with which one tag places a vehicle. It is off unless a survey gives a direction,
+    # as nothing else uses it. Set it if another robot has such surveys. See journal/tag-poses.md.
+    sigma_rad: Sigma | None = None
     odometry_sigma_m: Sigma | None = None  # These two are the drift in one second.
     odometry_sigma_rad: Sigma | None = None
     surveys: str = ""  # A CSV file.

@@ -63,6 +63,8 @@ def _items(text: str) -> list[str]:
 
 
 class PostParameters(Parameters):
+    # It spares the wait for a silence, which is seconds on busy cores. It is off because each use cuts a
+    # piece and floods a state. Set it when the vehicle parks. See journal/announced-pauses.md.
     pause: Annotated[bool, Meta(description="No more follow for now, so share them all at once.")] = False
 
 
@@ -98,6 +100,8 @@ class PosesParameters(Parameters):
 
 class PulseParameters(Parameters):
     after: Annotated[str, Meta(description="Answer once belief_version differs from this.")] = ""
+    # For a client that awaits the settling: it learns at once, with a quarter of the calls of polling. It is
+    # off because the call is then held. See journal/announced-pauses.md.
     settled: Annotated[bool, Meta(description="Answer once the robot has settled.")] = False
     wait: Annotated[float, Meta(ge=0, le=MAX_WAIT_S, description="Or else after so many seconds.")] = 30.0
 
