@@ -8,8 +8,10 @@ import pytest
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.batch import everything
+from driftmap.audit.checks.compare import Part, TrueValues, sigma_ratios
 from driftmap.audit.observed import Answer, Observations
 from driftmap.audit.report import audit
+from driftmap.audit.solving.problem import MINE
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import DeskError, LocalDesks, ask
 from driftmap.audit.streamed.requests import Dating, Summarising
@@ -172,3 +174,47 @@ def test_the_closures_beside_a_pose_prove_most_of_what_they_have_tightened():
     near, *whole = (step for step in steps if "covariances" in step)
     assert near.endswith("the closures beside them")
     assert sum(int(step.split()[2]) for step in whole) < int(near.split()[2]) / 10
+
+
+@pytest.mark.parametrize("anchored", [True, False])
+@pytest.mark.parametrize("dim", [2, 3])
+def test_more_closures_beside_a_pose_give_a_nearer_bound_and_all_of_them_its_covariance(dim, anchored):
+    world = gallery(dim, anchored=anchored)
+    answers = world.answers()
+    streamed = Auditor(world.logs, limits=ITERATED).solution(answers[0], answers)
+    kept, origin = streamed.kept, MINE if anchored else 1
+    poses = [*streamed.plan.ends.tolist(), *range(2, kept.variables.first_landmark, 3)]
+    groups = [kept.coordinates(np.array([pose]), origin) for pose in poses]
+    (bounds, few), (_, every) = (
+        np.array([*streamed.coupled.beside(poses, groups, nearest)]).swapaxes(0, 1) for nearest in (1, 1000)
+    )
+    plain = Auditor(world.logs).solution(answers[0])
+    found = plain.variables.poses_of_many(*kept.variables.names_of(np.array(poses)))
+    exact, real = plain.covariances(found, origin), np.array(poses) != origin
+    assert sigma_ratios(every[real], exact[real]) == pytest.approx(1, abs=2e-4)
+    for wider, narrower in (bounds, few), (few, every):
+        ratios = sigma_ratios(wider[real], narrower[real])
+        assert ratios.min() > 1 - 1e-9 and ratios.max() > 1.0001
+
+
+def test_the_truth_of_a_large_run_is_made_at_the_desks_and_only_for_the_solved_poses():
+    shift = open_source("underfold", robots=3, overrides={"duration_s": 30, "partitions": []})
+    evidence, asked = everything(shift.measurements, shift.robots, shift.truth().false), []
+    answers = perfect_answers(shift.measurements, evidence, shift.robots)
+
+    def truths(robots):
+        asked.extend(robots)
+        return shift.truth(robots)
+
+    desks = LocalDesks(Desk(shift.measurements, shift.truth), 1)
+    auditor = Auditor(shift.measurements, truths, limits=ITERATED, desks=desks)
+    auditor.keep([(robot, pose) for robot in shift.robots for pose in (20, 21)])
+    solution = auditor.solution(answers[0])
+    truth, whole = auditor.true_values(solution), TrueValues(shift.truth())
+    assert not asked
+    for robot in shift.robots:
+        ids = np.array([20, 21])
+        part = Part("pose", "mine", MINE, ids, solution.variables.poses(robot, ids), *[ids] * 3)
+        true = truth.of(part, robot, solution)
+        assert np.isfinite(true[0]).all()
+        np.testing.assert_array_equal(true, whole.of(part, robot, solution))

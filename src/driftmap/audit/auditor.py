@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import islice
+from itertools import islice, starmap
 from typing import TypeVar
 
 import numpy as np
@@ -26,7 +26,7 @@ from driftmap.audit.streamed.condense import own_problem
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import Desks, LocalDesks, ask
 from driftmap.audit.streamed.plan import Wanted, named_by_links
-from driftmap.audit.streamed.requests import Dating, Outlining, Repeating
+from driftmap.audit.streamed.requests import Dating, Locating, Outlining, Repeating
 from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.streamed.solver import Streamer
 from driftmap.audit.suspects import Suspects, suspects_in
@@ -275,10 +275,16 @@ class Auditor:
         return digest_of(evidence) in self._solved
 
     def true_values(self, solution: Solution) -> TrueValues | None:
-        """With at least the poses of its robots."""
-        if self._truth is None and (known := self.truths(list(solution.variables.pose_ids))):
-            return TrueValues(known)
-        return self._truth
+        """With at least its poses. A large run's are made at the desks, since each robot's take a while."""
+        if self._truth is not None:
+            return self._truth
+        ids = solution.variables.pose_ids
+        if not (known := self.truths([] if self._outlined else list(ids))):
+            return None
+        if self._outlined:
+            paths = zip(ids, ask(self._desks, starmap(Locating, ids.items())), strict=True)
+            known = Truth(known.landmarks, {r: x for r, x in paths if x}, second_places=known.second_places)
+        return TrueValues(known)
 
     def _compare(self, snapshots: Sequence[Snapshot], solution: Solution | None) -> list[Finding]:
         if solution is None:

@@ -49,6 +49,46 @@ def forward(starts: Ints, rows: Rows, values: Floats, x: Floats) -> None:
 
 
 @compiled
+def inverse_columns(
+    starts: Ints, rows: Rows, values: Floats, scales: Floats, wanted: Ints, negligible: float
+) -> tuple[Floats, Rows, Ints]:
+    """Those columns of diag(scales) · L⁻¹, as the data, indices and bounds of a sparse matrix's rows.
+
+    A negative one is empty. The cost is that of the entries, which end where they have decayed to a
+    `negligible` share of the first. L has a column for each scale, and its later rows are left unscaled.
+    """
+    x, stop = np.zeros(len(starts) - 1), len(scales)
+    data, indices = np.empty(2 * len(x)), np.empty(2 * len(x), np.int32)
+    bounds, end, touched = np.zeros(len(wanted) + 1, np.int64), 0, np.zeros(len(x), np.bool_)
+    later = np.empty(len(x), np.int32)
+    for n, first in enumerate(wanted):
+        if end + len(x) > len(data):
+            data, indices = np.concatenate((data, data)), np.concatenate((indices, indices))
+        j, last, count = first, first, 0
+        if first >= 0:
+            x[first] = 1.0
+        while 0 <= j <= last:
+            known, x[j] = x[j], 0.0
+            if abs(known) * scales[j] > negligible * scales[first]:
+                data[end], indices[end] = known * scales[j], j
+                end += 1
+                for at in range(starts[j], starts[j + 1]):
+                    i = rows[at]
+                    x[i] -= values[at] * known
+                    if i < stop:
+                        last = max(last, i)
+                    elif not touched[i]:
+                        touched[i], later[count] = True, i
+                        count += 1
+            j += 1
+        for i in later[:count]:
+            data[end], indices[end], x[i], touched[i] = x[i], i, 0.0, False
+            end += 1
+        bounds[n + 1] = end
+    return data[:end], indices[:end], bounds
+
+
+@compiled
 def backward(starts: Ints, rows: Rows, values: Floats, x: Floats) -> None:
     """Replaces x by L⁻ᵀ x."""
     for j in range(len(starts) - 2, -1, -1):

@@ -123,23 +123,22 @@ class Sharp:
     """The covariances that were solved for, as exactly as an answer needed. The others are upper bounds."""
 
     bounds_only: bool
-    solved: list[tuple[int, int, Floats, bool]]  # A variable, an origin, the covariance, and if it is exact.
+    solved: dict[tuple[int, int], tuple[Floats, bool]]  # By variable and origin; with whether it is exact.
     slack: float = 1.0  # The most that a bound's sigma was over the exact one's, as a geometric mean.
 
     def add(self, variable: int, origin: int, bound: Floats, exact: Floats, is_exact: bool) -> None:
-        self.solved = [each for each in self.solved if each[:2] != (variable, origin)]
-        self.solved.append((variable, origin, exact, is_exact))
+        self.solved[variable, origin] = exact, is_exact
         if (volume := np.linalg.det(exact)) > 0:
             self.slack = max(self.slack, float(np.linalg.det(bound) / volume) ** (0.5 / len(exact)))
 
     def covers(self, variables: Ints, origin: int) -> Bools:
-        exact = [variable for variable, frame, _, is_exact in self.solved if frame == origin and is_exact]
+        exact = [v for (v, frame), (_, is_exact) in self.solved.items() if frame == origin and is_exact]
         return np.isin(variables, exact) | (not self.bounds_only)
 
     def applied(self, bounds: Floats, variables: Ints, origin: int) -> Floats:
-        for variable, frame, exact, _ in self.solved:
-            if frame == origin:
-                bounds[variables == variable, : len(exact), : len(exact)] = exact
+        for at in np.flatnonzero(np.isin(variables, [v for v, frame in self.solved if frame == origin])):
+            exact, _ = self.solved[int(variables[at]), int(origin)]
+            bounds[at, : len(exact), : len(exact)] = exact
         return bounds
 
 

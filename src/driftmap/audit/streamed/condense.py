@@ -103,6 +103,16 @@ class Condensed:
     loads: Loads | None = None  # On the shared columns, if they are asked for.
 
 
+@dataclass(frozen=True)
+class Roots:
+    """Each coordinate of some kept poses as a sparse sum: of unit noises, and then of the shared columns."""
+
+    data: Floats
+    indices: kernels.Rows
+    bounds: Ints
+    noises: int
+
+
 @dataclass
 class Columns:
     """The robot's kept columns of the factor, followed by the pattern of its shared ones."""
@@ -134,6 +144,11 @@ class Columns:
         for vector in vectors:
             kernels.backward(self.starts[: kept + 1], self.rows, self.factor, vector)
         return vectors[:, self.columns[poses]].transpose(1, 2, 0)
+
+    def roots(self, poses: kernels.Rows) -> Roots:
+        wanted, scales = self.columns[poses].ravel(), self.pivots**-0.5
+        entries = kernels.inverse_columns(self.starts, self.rows, self.factor, scales, wanted, _NEGLIGIBLE)
+        return Roots(*entries, len(scales))
 
     def marginals(self, shared: Floats) -> Floats:
         """By kept pose and then landmark, given the covariance at each entry of `Condensed.schur`."""

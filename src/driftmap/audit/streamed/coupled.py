@@ -21,33 +21,59 @@ _MAX_STEPS = 2000
 _SOLVED_SIGMAS = 1e-6
 _STEP_SHARE = 1e-2  # A Gauss-Newton step may be off by this share of what it does to the closures.
 VARIANCE_SHARE = 2e-5  # A slack within which a covariance counts as exact.
-_NEAREST = 16  # Closures' ends on each side of a pose.
+_ENDS_AT_ONCE = 4096  # On one side of the poses whose closures are fetched together.
 _NUMBERS_AT_ONCE = 6_000_000  # In the right-hand sides that are solved together.
 
 
 class Coupled:
-    def __init__(self, spread: Spread, ends: Ints, slopes: sparse.csr_matrix, residual: Floats) -> None:
-        self._spread, self._ends, self._slopes, self._residual = spread, ends, slopes, residual
-        self._dof, self._at_once = spread.gradient.shape[1], max(1, _NUMBERS_AT_ONCE // max(len(residual), 1))
+    def __init__(self, plan: Plan, spread: Spread, state: Floats) -> None:
+        self._spread, self._ends, (self._slopes, self._residual) = spread, plan.ends, _linearised(plan, state)
+        self._dof = spread.gradient.shape[1]
+        self._at_once = max(1, _NUMBERS_AT_ONCE // max(len(self._residual), 1))
 
-    @classmethod
-    def of(cls, plan: Plan, spread: Spread, state: Floats) -> "Coupled":
-        return cls(spread, plan.ends, *_linearised(plan, state))
+    def beside(
+        self, poses: Sequence[int], groups: Sequence[Sequence[Function]], nearest: int
+    ) -> Iterator[tuple[Floats, Floats]]:
+        """Each group's covariance under M, and under M with the closures beside its pose, which bounds H's.
 
-    def beside(self, poses: Sequence[int]) -> "Coupled":
-        """With only the closures nearest to those poses along their paths, so its covariances are bounds.
-
-        Those are nearly all that tightens a pose, and a solve with them asks only a few desks.
+        Those are at the `nearest` ends on each side along its path, and are nearly all that tightens it.
+        Nothing is iterated, and the desks are asked once for many poses.
         """
-        dof, is_near = self._dof, np.zeros(len(self._ends), dtype=bool)
-        for at in np.searchsorted(self._ends, poses).tolist():
-            is_near[max(at - _NEAREST, 0) : at + _NEAREST + 1] = True
-        ends = self._slopes.indices[::dof].reshape(-1, 2) // dof
-        rows = np.flatnonzero(is_near[ends].any(axis=1))
-        kept, renumbered = np.unique(ends[rows].ravel(), return_inverse=True)
-        across = renumbered[:, None] * dof + np.arange(dof)
-        slopes = _matrix(self._slopes.data.reshape(-1, 2, dof)[rows], across, len(kept))
-        return Coupled(self._spread, self._ends[kept], slopes, self._residual[rows])
+        dof, size = self._dof, max(_ENDS_AT_ONCE // nearest, 1)
+        ends = self._slopes.indices[::dof] // dof  # Two for each row.
+        by_end = sparse.csr_matrix(
+            (np.ones(len(ends), dtype=bool), ends, np.arange(0, len(ends) + 1, 2)),
+            shape=(len(self._residual), len(self._ends)),
+        ).tocsc()
+        places = np.searchsorted(self._ends, poses)[:, None] + [-nearest, nearest + 1]
+        spans = by_end.indptr[places.clip(0, len(self._ends))].tolist()
+        for first in range(0, len(poses), size):
+            rows = [np.unique(by_end.indices[start:stop]) for start, stop in spans[first : first + size]]
+            yield from self._given(groups[first : first + size], rows)
+
+    def _given(
+        self, groups: Sequence[Sequence[Function]], rows: Sequence[Ints]
+    ) -> Iterator[tuple[Floats, Floats]]:
+        """Each group's covariance under M, and under M with its `rows` of J."""
+        dof, functions = self._dof, [function for group in groups for function in group]
+        slopes = self._slopes[np.concatenate(rows)]
+        ends = self._ends[slopes.indices // dof]
+        variables = np.union1d(ends, [variable for function in functions for variable, _ in function])
+        across = np.searchsorted(variables, ends) * dof + slopes.indices % dof
+        slopes = sparse.csr_matrix(
+            (slopes.data, across, slopes.indptr), (slopes.shape[0], len(variables) * dof)
+        )
+        noises, shared = self._spread.roots(variables)
+        (noises, _), (shared, columns) = _narrowed(noises), _narrowed(shared)
+        roots, edges = self._spread.shared_roots(columns), np.cumsum([0, *map(len, rows)])
+        for group, start, stop in zip(groups, edges, edges[1:], strict=False):
+            asked = sparse.vstack([_as_matrix(group, variables, dof), slopes[start:stop]], format="csr")
+            asked, used = _narrowed(asked)
+            own, (loads, used) = asked @ _narrowed(noises[used])[0], _narrowed(asked @ shared[used])
+            common = loads.toarray() @ _narrowed(roots[used])[0].toarray()
+            joint, n = (own @ own.T).toarray() + common @ common.T, len(group)
+            gain = joint[:n, n:] @ np.linalg.solve(joint[n:, n:] + np.eye(stop - start), joint[n:, :n])
+            yield joint[:n, :n].copy(), joint[:n, :n] - (gain + gain.T) / 2
 
     def step(self) -> tuple[Floats, float]:
         """The Gauss-Newton step by variable, and the cost that it leads to."""
@@ -101,10 +127,7 @@ class Coupled:
     def _responses(self, functions: Sequence[Function]) -> tuple[Floats, Floats]:
         """F · M⁻¹ · Fᵀ and J · M⁻¹ · Fᵀ."""
         named = np.unique([variable for function in functions for variable, _ in function])
-        forces = np.zeros((len(named), self._dof, len(functions)))
-        for n, function in enumerate(functions):
-            for variable, weights in function:
-                forces[np.searchsorted(named, variable), : len(weights), n] += weights
+        forces = _as_matrix(functions, named, self._dof).T.toarray("C").reshape(len(named), self._dof, -1)
         others = named[~_among(self._ends, named)]
         wanted = np.insert(self._ends, np.searchsorted(self._ends, others), others)
         bound, strain = np.empty((len(functions),) * 2), np.empty((len(self._residual), len(functions)))
@@ -146,6 +169,25 @@ def _dots(a: Floats, b: Floats) -> Floats:
     return np.einsum("ij,ij->j", a, b)
 
 
+def _narrowed(matrix: sparse.csr_matrix) -> tuple[sparse.csr_matrix, Ints]:
+    """Without its empty columns, and which the others were."""
+    is_used = np.zeros(matrix.shape[1], dtype=bool)
+    is_used[matrix.indices] = True
+    used, number = np.flatnonzero(is_used), np.empty(matrix.shape[1], dtype=np.int32)
+    number[used] = np.arange(len(used))
+    entries = matrix.data, number[matrix.indices], matrix.indptr
+    return sparse.csr_matrix(entries, shape=(matrix.shape[0], len(used))), used.astype(np.int64)
+
+
+def _as_matrix(functions: Sequence[Function], variables: Ints, dof: int) -> sparse.csr_matrix:
+    """Over the coordinates of those sorted variables."""
+    terms = [(n, variable, weights) for n, function in enumerate(functions) for variable, weights in function]
+    down = np.concatenate([np.full(len(weights), n) for n, _, weights in terms])
+    across = np.concatenate([np.searchsorted(variables, v) * dof + np.arange(len(w)) for _, v, w in terms])
+    entries = np.concatenate([weights for _, _, weights in terms]), (down, across)
+    return sparse.csr_matrix(entries, shape=(len(functions), len(variables) * dof))
+
+
 def _among(ordered: Ints, values: Ints) -> np.ndarray:
     return np.searchsorted(ordered, values, side="right") > np.searchsorted(ordered, values)
 
@@ -164,11 +206,5 @@ def _linearised(plan: Plan, state: Floats) -> tuple[sparse.csr_matrix, Floats]:
         slopes[rows, 1, : for_b.shape[2]] = for_b.reshape(residual.size, -1)
         ends = np.repeat(np.column_stack([end_of[chunk.a], end_of[chunk.b]]), residual.shape[1], axis=0)
         across[rows] = ends[:, :, None] * dof + np.arange(dof)
-    return _matrix(slopes, across, len(plan.ends)), residuals
-
-
-def _matrix(slopes: Floats, columns: np.ndarray, ends: int) -> sparse.csr_matrix:
-    """From arrays by row, end and coordinate."""
-    count, _, dof = slopes.shape
-    entries = slopes.ravel(), columns.ravel(), np.arange(count + 1) * 2 * dof
-    return sparse.csr_matrix(entries, shape=(count, ends * dof))
+    entries = slopes.ravel(), across.ravel(), np.arange(count + 1) * 2 * dof
+    return sparse.csr_matrix(entries, shape=(count, len(plan.ends) * dof)), residuals

@@ -49,6 +49,9 @@ class Desk:
             case asked.Dating():
                 ids, seqs = self._dates[robot]
                 return ids[named := np.isin(ids, request.poses)], seqs[named]
+            case asked.Locating():
+                path = truth.poses.get(robot, {}) if (truth := self._truths([robot])) else {}
+                return {pose: path[pose] for pose in request.poses.tolist() if pose in path}
             case asked.Summarising():
                 return self._summary(request)
             case asked.Repeating():
@@ -63,6 +66,8 @@ class Desk:
                 return self._columns[robot].push(request.rows, request.forces)
             case asked.Pulling():
                 return self._columns[robot].pull(request.pushed, request.moves, request.rows)
+            case asked.Rooting():
+                return self._columns[robot].roots(request.rows)
             case asked.Overview():
                 self._overview = request
                 return None

@@ -80,6 +80,6 @@ def excerpt_of(overview: Overview, request: Comparing, columns: Columns | None) 
         merged(overview.marginals, own_columns.marginals(request.inverse)[rows] if own_columns else nothing),
         crosses,
         np.searchsorted(numbers, posts.variables),
-        Sharp(overview.bounds_only, overview.sharp),
+        Sharp(overview.bounds_only, {(v, at): (x, is_exact) for v, at, x, is_exact in overview.sharp}),
         errors=followed(*request.errors) if request.errors else None,
     )

@@ -12,7 +12,7 @@ import numpy as np
 from driftmap.audit.checks.compare import Finding
 from driftmap.audit.observed import ReadBack
 from driftmap.audit.solving.kernels import Rows
-from driftmap.audit.streamed.condense import Condensed, Sketch
+from driftmap.audit.streamed.condense import Condensed, Roots, Sketch
 from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import Log
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -46,6 +46,12 @@ class ReadingBack(Request[ReadBack]):
 
 class Dating(Request[tuple[Ints, Ints]]):
     """Which of these poses the robot made, and the `seq` that first names each."""
+
+    poses: Ints
+
+
+class Locating(Request[dict[int, list[float]]]):
+    """Where these poses truly are, as far as the truth says."""
 
     poses: Ints
 
@@ -123,6 +129,10 @@ class Pulling(Request[Floats]):
     rows: Rows
 
 
+class Rooting(Request[Roots]):
+    rows: Rows
+
+
 class Poses(msgspec.Struct):
     """Part of a solution. `variables` are the whole solve's numbers, and the last two are labels."""
 
@@ -148,7 +158,7 @@ class Overview(Request[None]):
     landmark_state: Floats
     held: Ints  # Rows of an origin's label and a landmark's place in `landmark_ids`.
     marginals: Floats  # Of the poses and then the landmarks, as in `crosses` below.
-    sharp: list[tuple[int, int, Floats, bool]]  # As in `Sharp.solved`.
+    sharp: list[tuple[int, int, Floats, bool]]  # The keys and values of `Sharp.solved`.
 
 
 class Comparing(Request[Finding]):
@@ -166,6 +176,7 @@ AnyRequest = (
     Outlining
     | ReadingBack
     | Dating
+    | Locating
     | Summarising
     | Repeating
     | Sketching
@@ -173,6 +184,7 @@ AnyRequest = (
     | Condensing
     | Pushing
     | Pulling
+    | Rooting
     | Overview
     | Comparing
 )

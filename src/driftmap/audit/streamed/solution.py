@@ -31,6 +31,11 @@ _SAMPLED_ROWS = (
 _FEWEST_SAMPLES = 4
 _ROUND = 16  # Samples' worth of doubts that count as few.
 _ROUGH = 0.01  # A few steps of the solve give a bound this near, which clears most doubts.
+# Ever nearer bounds: with the closures at so many ends on each side of a pose, or with all, to that slack.
+_NEAREST = 16
+_RUNGS = (_NEAREST, inf), (8 * _NEAREST, inf), (0, _ROUGH), (0, VARIANCE_SHARE)
+_DEAR_ROWS = 300_000  # With fewer closures' rows, a solve with all is as quick as the second rung.
+_MOST_AT_ONCE = 40_000  # Doubts that climb the rungs together.
 
 
 @dataclass
@@ -63,7 +68,7 @@ class StreamedSolution(Solution):
 
     @cached_property
     def sharp(self) -> Sharp:
-        return Sharp(bool(self.plan.iterated), [])
+        return Sharp(bool(self.plan.iterated), {})
 
     def exact(self, variables: Ints, origin: int) -> Bools:
         return self.sharp.covers(self.plan.shared[variables], self.plan.shared[origin])
@@ -80,21 +85,23 @@ class StreamedSolution(Solution):
         self.sharpen_kept([(int(self.plan.shared[v]), int(self.plan.shared[origin])) for v, origin in wanted])
 
     def sharpen_kept(
-        self, wanted: Sequence[tuple[int, int]], slack: float = VARIANCE_SHARE, deadline_s: float = inf
+        self,
+        wanted: Sequence[tuple[int, int]],
+        nearest: int = 0,
+        slack: float = VARIANCE_SHARE,
+        deadline_s: float = inf,
     ) -> None:
         """Like `sharpen`, for variables as `kept` numbers them. It begins no solve after the deadline.
 
-        `slack` is as in `Coupled.covariances`. If it is infinite, only the closures beside a pose are used.
+        `nearest` is as in `Coupled.beside`. Without it, `slack` is as in `Coupled.covariances`.
         """
         groups = [self.kept.coordinates(np.array([variable]), origin) for variable, origin in wanted]
-        if slack < inf:
-            found = self.coupled.covariances(groups, slack)
+        if nearest:
+            found = self.coupled.beside([pose for pose, _ in wanted], groups, nearest)
         else:
-            near = self.coupled.beside(poses := [pose for pose, _ in wanted])
-            each = zip(poses, groups, strict=True)
-            found = (next(near.beside([pose]).covariances([group], _ROUGH**2)) for pose, group in each)
+            found = self.coupled.covariances(groups, slack)
         for pair in takewhile(lambda _: time.monotonic() < deadline_s, wanted):
-            self.sharp.add(*pair, *next(found), is_exact=slack <= VARIANCE_SHARE)
+            self.sharp.add(*pair, *next(found), is_exact=not nearest and slack <= VARIANCE_SHARE)
 
     def examine(
         self,
@@ -121,18 +128,34 @@ class StreamedSolution(Solution):
             self.sharpen_kept(self._spread_out(samples // 2), deadline_s=deadline_s)
         # Where doubts are many, a small sample is likely to show that the error bars are too tight.
         count = samples if len(_sample_of(findings, 8 * _ROUND * samples)) > _ROUND * samples else 0
-        while not _are_tight(findings) and (wanted := _sample_of(findings, count or 4 * _ROUND * samples)):
+        while not _are_tight(findings) and (wanted := _sample_of(findings, count or _MOST_AT_ONCE)):
             until_s = inf if count else deadline_s
-            for slack in inf, _ROUGH, VARIANCE_SHARE:
+            for nearest, slack in _RUNGS:
                 if time.monotonic() >= until_s:
                     return findings
-                if some := [x for x in wanted if slack < inf or x[0] < self.kept.variables.first_landmark]:
-                    how = f"to {slack:.3%}" if slack < inf else "with the closures beside them"
+                if not nearest:
+                    wanted = wanted[: 4 * _ROUND * samples]
+                some = [x for x in wanted if not nearest or x[0] < self.kept.variables.first_landmark]
+                if some and (nearest <= _NEAREST or rows > _DEAR_ROWS):
+                    how = "with the closures beside them" if nearest else f"to {slack:.3%}"
                     say(f"solving for {len(some)} covariances {how}")
-                    self.sharpen_kept(some, slack, until_s)
-                    wanted = _still_in_doubt(wanted, findings := self._compare(snapshots, final))
+                    self.sharpen_kept(some, nearest, slack, until_s)
+                    findings = self._compared_again(snapshots, findings, set(some), final)
+                    wanted = _still_in_doubt(wanted, findings)
             count = 0
         return findings
+
+    def _compared_again(
+        self,
+        snapshots: Sequence[Snapshot],
+        findings: list[Finding],
+        solved: set[tuple[int, int]],
+        final: bool,
+    ) -> list[Finding]:
+        """Only the answers that may have doubts among the `solved`."""
+        due = [n for n, f in enumerate(findings) if _lists_only_some(f) or solved & _doubts_of(f)]
+        anew = dict(zip(due, self._compare([snapshots[n] for n in due], final), strict=True))
+        return [anew.get(n, finding) for n, finding in enumerate(findings)]
 
     def _spread_out(self, count: int) -> list[tuple[int, int]]:
         """Poses and landmarks, each with the origin of its frame."""
@@ -156,7 +179,7 @@ class StreamedSolution(Solution):
             landmark_state=self.state[first:],
             held=self.ties.landmarks_held(),
             marginals=self.marginals[common],
-            sharp=self.sharp.solved,
+            sharp=[(*pair, *found) for pair, found in self.sharp.solved.items()],
         )
         ask(self.desks, [overview])
         return ask(self.desks, (self._comparing(snapshot, common, final) for snapshot in snapshots))
@@ -189,12 +212,18 @@ def _are_tight(findings: Sequence[Finding]) -> bool:
     return any(finding.smallest_ratio < LEAST_RATIO for finding in findings)
 
 
+def _doubts_of(finding: Finding) -> set[tuple[int, int]]:
+    return {(int(v), int(origin)) for _, rows in finding.doubts for _, v, origin in rows.tolist()}
+
+
+def _lists_only_some(finding: Finding) -> bool:
+    return finding.unproven != sum(len(rows) for _, rows in finding.doubts)
+
+
 def _still_in_doubt(wanted: list[tuple[int, int]], findings: Sequence[Finding]) -> list[tuple[int, int]]:
-    if any(f.unproven != sum(len(rows) for _, rows in f.doubts) for f in findings):
-        return wanted  # They list only some.
-    listed = {
-        (int(v), int(origin)) for f in findings for _, rows in f.doubts for _, v, origin in rows.tolist()
-    }
+    if any(map(_lists_only_some, findings)):
+        return wanted
+    listed = set().union(*map(_doubts_of, findings))
     return [pair for pair in wanted if pair in listed]
 
 

@@ -176,7 +176,7 @@ class Streamer:
         self.say(f"solving for {len(state):,} variables, {len(plan.shared):,} of them shared: {what}")
         spread = Spread(self.desks, plan, parts, state, free)
         del parts
-        coupled = Coupled.of(plan, spread, state)
+        coupled = Coupled(plan, spread, state)
         step, cost = coupled.step()
         after = moved(group, state, step, *_carriers(plan, state))
         unshared = plan.pose_count - (plan.top.variables.first_landmark - 1)

@@ -13,7 +13,7 @@ from driftmap.audit.solving.normal import Factoriser, Normal, columns_of
 from driftmap.audit.streamed.condense import Condensed
 from driftmap.audit.streamed.desks import Desks, ask
 from driftmap.audit.streamed.plan import Plan
-from driftmap.audit.streamed.requests import Pulling, Pushing
+from driftmap.audit.streamed.requests import Pulling, Pushing, Rooting
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _SUMMED_ENTRIES = 8_000_000
@@ -65,6 +65,33 @@ class Spread:
         moves[shared], is_own[shared] = vectors[top.columns[plan.top_of(wanted[shared])]], False
         _as_rows(moves)[is_own] = _as_rows(np.concatenate([moves[:0], *ask(self._desks, pulls)]))
         return moves
+
+    def roots(self, variables: Ints) -> tuple[sparse.csr_matrix, sparse.csr_matrix]:
+        """Under M, the sorted variables' coordinates are N · unit noises + S · the shared columns: N and S.
+
+        Both are sparse, because a pose depends only on the stretch of its path about it.
+        """
+        top, size, dof = self.top, len(self.top.pivots), self.gradient.shape[1]
+        shared, owned = self._sorted_out(variables)
+        columns = top.columns[self._plan.top_of(variables[shared])].ravel()
+        data, indices, counts = [np.ones((columns >= 0).sum())], [columns[columns >= 0]], [columns >= 0]
+        replies, width = ask(self._desks, (Rooting(robot, rows) for robot, rows, _ in owned)), size
+        for (robot, _, _), roots in zip(owned, replies, strict=True):
+            data.append(roots.data)
+            indices.append(np.r_[width + np.arange(roots.noises), self._places[robot]][roots.indices])
+            counts.append(np.diff(roots.bounds))
+            width += roots.noises
+        entries = np.concatenate(data), np.concatenate(indices), np.r_[0, np.cumsum(np.concatenate(counts))]
+        order = np.argsort(np.r_[shared, np.delete(np.arange(len(variables)), shared)])
+        both = sparse.csr_matrix(entries, shape=(len(variables) * dof, width))
+        both = both[(order[:, None] * dof + np.arange(dof)).ravel()]
+        return both[:, size:], both[:, :size]
+
+    def shared_roots(self, columns: Ints) -> sparse.csr_matrix:
+        """Those shared columns as sums of unit noises."""
+        top = self.top
+        entries = kernels.inverse_columns(top.starts, top.rows, top.values, top.pivots**-0.5, columns, 0.0)
+        return sparse.csr_matrix(entries, shape=(len(columns), len(top.pivots)))
 
     def errors(self, parts: Mapping[int, Condensed], fit: float) -> tuple[Floats, float]:
         """As in a posterior, by shared variable."""
