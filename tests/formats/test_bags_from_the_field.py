@@ -118,6 +118,19 @@ def test_surveys_read_the_same_however_they_were_saved(tmp_path, plain, text):
     ]
 
 
+@pytest.mark.parametrize(
+    ("text", "sigma_m"),
+    [
+        ('id,x,y,note,sd\uff08mm\uff09\n1 024,1,2,"on the wall,\n\n# 2 bolt",40', 0.04),
+        ("id,x,y,Std Dev Easting,Std Dev Northing\n1024,1,2,0.03,0.05", 0.05),
+        ("id,x,y,sigma_x (mm),SDN,H sd\n1024,1,2,20,,0.06", 0.06),
+    ],
+)
+def test_no_stated_sigma_is_overlooked(tmp_path, plain, text, sigma_m):
+    [survey] = surveys(tmp_path, plain, text, dimension=2)
+    assert (survey.landmark, survey.value, survey.sigma) == (1024, [1.0, 2.0], [sigma_m] * 2)
+
+
 def test_a_survey_may_lack_its_height_and_its_sigma_and_have_a_name(tmp_path, plain):
     [flat], [tall] = (surveys(tmp_path, plain, "id,x,y\ndock,1,2", dimension=each) for each in (2, 3))
     assert (flat.landmark, flat.value, flat.sigma) == (number_of("dock"), [1.0, 2.0], [0.01, 0.01])
@@ -130,6 +143,7 @@ def test_a_survey_may_lack_its_height_and_its_sigma_and_have_a_name(tmp_path, pl
     [
         ("3,1,2,3\n", "line of titles"),
         ("id,x,y\n", "no surveys"),
+        ('id,x,y,note\n3,1,2,"left\n4,5,6,right', "line 2: a quote is never closed"),
         ("id,x (ft),y\n3,1,2", "in ft"),
         ("id,x,y\n3,1,nan", "line 2: 'nan' is no number"),
         ("id,x,y\n3,1", "line 2: a tag needs"),

@@ -79,6 +79,12 @@ def test_a_name_that_is_nothing_lists_the_scenarios():
         open_source("dmeo")
 
 
+def test_a_drawing_is_told_where_it_belongs(tmp_path):
+    (drawing := tmp_path / "mine.geojson").write_text("{}")
+    with pytest.raises(InputError, match=r"is a drawing; .* mine\.centre_lines"):
+        open_source(drawing)
+
+
 def path_of(times_s, poses=None):
     """A start, then a step at each further time."""
     poses = poses or range(len(times_s))

@@ -98,6 +98,10 @@ def _graph_in(path: Path, options: Options) -> PoseGraph:
     match suffix_of(files[0]):
         case ".jsonl":
             raise InputError(f"{path} is part of a recording; give the folder that holds robots/")
+        case ".geojson" | ".dxf":
+            raise InputError(
+                f"{path} is a drawing; give a scenario that names it, as GeoJSON, in mine.centre_lines"
+            )
         case ".jrl" | ".cbor":
             return read_jrl(path, options.only("skip_tags", path=path))
         case ".csv" | ".tsv":

@@ -4,7 +4,7 @@ import csv
 import math
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,12 +21,13 @@ _UPRIGHT_RAD, _DETECTED_RAD = (
     0.1,
     0.1,
 )  # The sigmas of a lean that isn't given, and of a detector's rotations.
+_AXES = {"x": r"x|e|east(ing)?", "y": r"y|n|north(ing)?", "z": r"z|h|height|elev(ation)?|rl"}
+_SIGMA = r"sigma|sd|std(dev)?"
+_SIGMAS = {"sigma": _SIGMA} | {f"sigma_{x}": f"({_SIGMA})({y})|({y})({_SIGMA})" for x, y in _AXES.items()}
 _TITLES = {
     "id": r"(tag|point|pt|landmark|marker)?(id|name|no|number)?",
-    "x": r"x|e|east(ing)?",
-    "y": r"y|n|north(ing)?",
-    "z": r"z|h|height|elev(ation)?|rl",
-    "sigma": r"sigma|sd|std(dev)?",
+    **_AXES,
+    **_SIGMAS,
     "yaw": r"yaw",
     "facing": r"facing|faces",  # A column of azimuths is more likely of the way from the instrument.
     "pitch": r"pitch",
@@ -94,13 +95,14 @@ def surveys_of(settings: Settings, note: Note) -> list[Surveyed]:
     for line, row in rows.items():
         try:
             numbers = {name: _number(row[name], mark) * unit for name, unit in units.items() if row[name]}
-            x, y, z, sigma_m = map(numbers.get, ("x", "y", "z", "sigma"))
+            x, y, z = map(numbers.get, _AXES)
+            sigma_m = max((numbers[name] for name in _SIGMAS if name in numbers), default=None)
             if x is None or y is None or not row["id"]:
                 raise ValueError("a tag needs its id, x and y")
             if sigma_m is None:
                 note(f"a survey that gives no sigma is taken to be good to {USUAL_SIGMA_M} m")
             elif sigma_m < 1 / _LARGEST_M:
-                raise ValueError(f"its sigma must be above zero, not {row['sigma']}")
+                raise ValueError(f"its sigma must be above zero, not {sigma_m:g}")
             place = Surveyed(_tag(row["id"], settings, note), x, y, z, sigma_m or USUAL_SIGMA_M)
             found[_turned(place, numbers, note)] = line
         except ValueError as error:
@@ -132,12 +134,11 @@ def _table_in(path: Path) -> tuple[dict[int, dict[str, str]], dict[str, float], 
     lines = list(numbered_lines(path))
     for at, (line, text) in enumerate(lines):
         for delimiter in ",;\t":
-            titles = _cells(path, line, text.lstrip("# "), delimiter)
+            titles = _cells(path, line, [text.lstrip("# ")], delimiter)
             if {"id", "x", "y"} <= {_column(title)[0] for title in titles}:
                 places, units = _columns(path, line, titles)
                 rows = {}
-                for line, text in lines[at + 1 :]:
-                    cells = _cells(path, line, text, delimiter)
+                for line, cells in _rows(path, iter(lines[at + 1 :]), delimiter):
                     if any(cells) and not cells[0].startswith("#"):
                         if any(cells[len(titles) :]):
                             raise error_at(path, line, "it has more cells than there are titles")
@@ -150,16 +151,29 @@ def _table_in(path: Path) -> tuple[dict[int, dict[str, str]], dict[str, float], 
     )
 
 
-def _cells(path: Path, line: int, text: str, delimiter: str) -> list[str]:
+def _rows(path: Path, lines: Iterator[tuple[int, str]], delimiter: str) -> Iterator[tuple[int, list[str]]]:
+    """A quoted cell may run on over several lines."""
+
+    def running_on(line: int, text: str) -> Iterator[str]:
+        yield text
+        yield from (more for _, more in lines)
+        raise error_at(path, line, "a quote is never closed")
+
+    for line, text in lines:
+        if not text.startswith("#"):
+            yield line, _cells(path, line, running_on(line, text), delimiter)
+
+
+def _cells(path: Path, line: int, texts: Iterable[str], delimiter: str) -> list[str]:
     try:
-        return [cell.strip() for cell in next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))]
+        return [cell.strip() for cell in next(csv.reader(texts, delimiter=delimiter, skipinitialspace=True))]
     except csv.Error as error:
         raise error_at(path, line, error) from None
 
 
 def _column(title: str) -> tuple[str, str]:
     """Its name here, which is empty if it is of no use, and its unit."""
-    parts = _UNIT.fullmatch(title.lower()) or ["", "", "", ""]
+    parts = _UNIT.fullmatch(unicodedata.normalize("NFKC", title).lower()) or ["", "", "", ""]
     word = re.sub(r"[\W_]", "", parts[1])
     name = next((name for name, known in _TITLES.items() if word and re.fullmatch(known, word)), "")
     unit = (parts[2] or parts[3] or _ANGLES.get(name, "m")).strip()
@@ -209,6 +223,7 @@ def _number(text: str, mark: str) -> float:
 
 def _tag(text: str, settings: Settings, note: Note) -> int:
     """A tag may go by its number, by its frame, or by its name."""
+    text = re.sub(r"\D", "", text) if re.fullmatch(r"\d{1,3}(['\s]\d{3})+", text) else text
     numbered = re.fullmatch(r"(\d+)[.,]0*", text) or re.fullmatch(settings.tag_frames, text)
     name = numbered[1] if numbered and numbered[1] else text
     if number_of(name) >= 2**63 or re.fullmatch(r"-\d+|-?\d*[.,]\d+([eE].*)?", name):
