@@ -62,6 +62,13 @@ def test_with_a_range_of_one_spacing_every_vehicle_is_always_in_reach_of_the_por
     assert of_radio(shift)["least_portal_share"] == 1
 
 
+@pytest.mark.parametrize(("backbone_kbps", "hung_m"), [(0, [0, 157, 80]), (1000, [0, 157])])
+def test_a_spacing_chains_a_drawn_radio_to_the_portal_unless_a_wire_does(tmp_path, backbone_kbps, hung_m):
+    settings = {"stations.spacing_m": 80, "stations.backbone_kbps": backbone_kbps}
+    shift = drawn(tmp_path, [[[1000, 500], [1200, 500]]], [([1157, 500], True)], **settings)
+    assert shift.positions(0.0)[2:, 0] - shift.positions(0.0)[2, 0] == pytest.approx(hung_m)
+
+
 def test_more_radios_keep_more_of_the_shift_in_reach_of_the_portal():
     mines = (
         straight(stations__spacing_m=m, stations__backbone_kbps=1e3, radio__range_m=100, duration_s=900)

@@ -44,7 +44,7 @@ def hang_stations(settings: StationSettings, mine: Mine, drawn: list[tuple[int, 
     if settings.spacing_m:
         if mine.lengths_m.sum() / settings.spacing_m > MOST_STATIONS:
             raise InputError(f"stations.spacing_m: that takes over {MOST_STATIONS} radios, each a process")
-        places = _filled_in(mine, places, settings.spacing_m)
+        places = _filled_in(mine, places, settings.spacing_m, bool(settings.backbone_kbps))
     tunnels, alongs_m = np.array([x[0] for x in places], np.int64), np.array([x[1] for x in places])
     wires = _wires(mine, tunnels, alongs_m) if places and settings.backbone_kbps else []
     return Stations(tunnels, alongs_m, np.array(wires, np.int64).reshape(-1, 2))
@@ -55,10 +55,13 @@ def _from(mine: Mine, tunnel: Ints, along_m: Floats, place: int) -> Floats:
     return mine.distances_m(tunnel, along_m, np.full(len(tunnel), place), np.arange(len(tunnel)))
 
 
-def _filled_in(mine: Mine, places: list[tuple[int, float]], spacing_m: float) -> list[tuple[int, float]]:
+def _filled_in(
+    mine: Mine, places: list[tuple[int, float]], spacing_m: float, is_wired: bool
+) -> list[tuple[int, float]]:
     """Each new radio is a spacing on from another, towards the spot that is furthest from any.
 
-    So main ways get theirs first, and a short side tunnel needs none.
+    So main ways get theirs first, and a short side tunnel needs none. Without wires, more then chain the
+    drawn radios to the portal, by hops of at most a spacing.
     """
     step_m = spacing_m / SITES_PER_SPACING
     counts = np.ceil(mine.lengths_m / step_m).astype(np.int64) + 1
@@ -67,10 +70,22 @@ def _filled_in(mine: Mine, places: list[tuple[int, float]], spacing_m: float) ->
     tunnel, chosen = np.r_[[x[0] for x in places], tunnel], list(range(len(places)))
     gaps_m = np.min([_from(mine, tunnel, along_m, site) for site in chosen], axis=0)
     reached = np.flatnonzero(np.isfinite(gaps_m))
-    while gaps_m[furthest := reached[gaps_m[reached].argmax()]] > spacing_m + ROUNDING_M:
+
+    def hang_towards(site: int, gaps_m: Floats) -> int:
         served = np.flatnonzero(gaps_m <= spacing_m + ROUNDING_M)
-        chosen.append(served[_from(mine, tunnel, along_m, furthest)[served].argmin()])
-        gaps_m = np.minimum(gaps_m, _from(mine, tunnel, along_m, chosen[-1]))
+        chosen.append(served[_from(mine, tunnel, along_m, site)[served].argmin()])
+        return chosen[-1]
+
+    while gaps_m[furthest := reached[gaps_m[reached].argmax()]] > spacing_m + ROUNDING_M:
+        gaps_m = np.minimum(gaps_m, _from(mine, tunnel, along_m, hang_towards(furthest, gaps_m)))
+    gaps_m = _from(mine, tunnel, along_m, 0)
+    apart = [site for site in chosen if len(places) > 1 and not is_wired and np.isfinite(gaps_m[site])]
+    while apart:
+        if gaps_m[site := min(apart, key=gaps_m.__getitem__)] > spacing_m + ROUNDING_M:
+            site = hang_towards(site, gaps_m)
+        else:
+            apart.remove(site)
+        gaps_m = np.minimum(gaps_m, _from(mine, tunnel, along_m, site))
     return list(zip(tunnel[chosen].tolist(), along_m[chosen].tolist(), strict=True))
 
 

@@ -95,19 +95,26 @@ def sway_by_a_placing_m(
 
 
 def sway_by_a_vote_m(auditor: Auditor, evidence: Evidence, solution: Solution) -> float:
-    """The most that the rejected rotations of a tag could move anything, if they are over a quarter."""
+    """The most that the rejected rotations of a tag could move anything, if they are over a quarter.
+
+    Only a tag counts that is the one surveyed tag of the frame in which positions alone leave its viewers.
+    """
     if evidence.rotations[:, 2].all():
         return 0.0
-    reversed_verdicts = evidence.rotations ^ [0, 0, 1]
-    tags = auditor.tags_of_rotations(evidence)
-    is_flipped, most_m = reversed_verdicts[:, 2] > 0, 0.0
-    narrow = [tag for tag in np.unique(tags) if is_flipped[tags == tag].mean() > _NARROW_SHARE]
-    reversed_verdicts[~np.isin(tags, narrow), 2] = 0
-    logs = auditor.whole_logs(replace(evidence, rotations=reversed_verdicts))
-    for table in filter(None, (log.tables.get(Kind.ROTATION) for log in logs)):
-        most_m = max(
-            most_m, _reach_m(factors_of(Kind.ROTATION, table, solution.variables, solution.centre), solution)
-        )
+    logs = auditor.whole_logs(replace(evidence, rotations=evidence.rotations | [0, 0, 1]))
+    tables = list(filter(None, (log.tables.get(Kind.ROTATION) for log in logs)))
+    if not (tables and (bare := auditor.solved_plainly(replace(evidence, rotations=evidence.rotations[:0])))):
+        return 0.0
+    looks, most_m = Table.joined(tables), 0.0
+    row_of = {(robot, seq): row for row, (robot, seq, _) in enumerate(evidence.rotations.tolist())}
+    rows = [row_of[name] for name in zip(looks.robot.tolist(), looks.seq.tolist(), strict=True)]
+    tags, is_flipped = auditor.tags_of_rotations(evidence)[rows], evidence.rotations[rows, 2] == 0
+    frames = bare.ties.clusters[bare.variables.poses_of_many(looks.peer, looks.target)]
+    for is_in in frames == np.unique(frames)[:, None]:
+        if len(np.unique(tags[is_in])) == 1 and is_flipped[is_in].mean() > _NARROW_SHARE:
+            rivals = looks.where(is_in & is_flipped)
+            factors = factors_of(Kind.ROTATION, rivals, solution.variables, solution.centre)
+            most_m = max(most_m, _reach_m(factors, solution))
     return most_m
 
 

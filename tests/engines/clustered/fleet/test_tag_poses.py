@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from scipy.stats import chi2
 
 from driftmap.audit.auditor import Auditor, Limits
+from driftmap.audit.checks.contests import sway_by_a_vote_m
 from driftmap.audit.checks.queries import examine_queries
 from driftmap.engines.clustered.wire.topics import ROTATION_TOPICS
 from driftmap.formats import open_source
@@ -123,6 +124,16 @@ def test_and_the_audit_allows_for_that():
     )
     assert run.fleet.status(0).conflicts
     assert False not in [promise.held for promise in run.report.promises], run
+
+
+@both
+@pytest.mark.parametrize("tags", [1, 2])
+def test_but_only_where_no_other_surveyed_tag_is_in_the_frame(dim, tags):
+    bay = Bay(dim, 4, tags=tags)
+    looks = bay.log(1.0, flips=lambda pose, tag: not tag and pose % 3 == 0)
+    table = Table({0: renumbered([*map(bay.survey, range(tags)), *looks])}).rest()
+    auditor, snapshot = Auditor(table.logs.get), table.snapshot(0)
+    assert (sway_by_a_vote_m(auditor, snapshot.evidence, auditor.solution(snapshot)) > 0) == (tags == 1)
 
 
 @both
