@@ -7,13 +7,15 @@ import numpy as np
 
 from driftmap.engines.clustered.answers import placing
 from driftmap.engines.clustered.belief.believing import Believer
-from driftmap.engines.clustered.closures.forces import SolvedBlocks
+from driftmap.engines.clustered.closures.forces import EndForces, SolvedBlocks
 from driftmap.engines.clustered.evidence import evidence
+from driftmap.engines.clustered.path import samples
 from driftmap.engines.clustered.sensors import calibrating
 from driftmap.model.messages import Reach
 from driftmap.outliers.sensors.miscalibration import Miscalibration
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_closures import crowded
 from tests.engines.clustered.fleet.test_pose_reports import prior_at
 
 
@@ -79,6 +81,28 @@ def test_a_closure_that_leaves_costs_only_the_forces_that_it_bore_on():
         solved.blocks[block] = None
     solved.check(SimpleNamespace(setbacks=lambda _: 1, includes=lambda x, seqs: (x != 7) | (seqs != 2)))
     assert [*solved.blocks] == [0, 2]
+
+
+def test_a_belief_takes_the_forces_that_steps_have_solved(monkeypatch):
+    mapper = Table(crowded()).rest().engine(1)._mapper
+    mapper._closures._solved.blocks.clear()
+    in_steps = mapper._closures.forces(mapper._standing()).on(0, 900)
+    solved = calls_of(monkeypatch, EndForces, "_solve")
+    mapper.solving.expire()
+    np.testing.assert_equal(mapper.solving.outlook().answers._forces.on(0, 900), in_steps)
+    assert len(in_steps[0]) and not solved
+
+
+def test_a_robot_that_waits_for_others_prepares_a_long_path_for_a_snapshot(monkeypatch):
+    table = Table({n: renumbered([prior_at(0, 2), *drive(2, 1200 + 200 * n, n)]) for n in range(2)})
+    sweep = samples.Samples.sweep
+    monkeypatch.setattr(samples, "_SWEPT_BLOCKS", 1)
+    monkeypatch.setattr(samples, "_NEW_BLOCKS", 0)
+    monkeypatch.setattr(samples.Samples, "sweep", lambda *x: table.engine(0)._mapper.is_paused and sweep(*x))
+    table.rest()
+    made = calls_of(monkeypatch, samples.Samples, "_make")
+    table.snapshot(0)
+    assert all(block >= len(segments.store.blocks) - 1 for _, segments, _, block in made)
 
 
 def test_a_conflict_does_not_have_one_solutions_calibration_estimated_twice(monkeypatch):

@@ -54,10 +54,14 @@ def are_unshared(robot: int, rows: Rows, believed: Believed, at_rest: Evidence |
 def are_unused(robot: int, evidence: Evidence, rows: Rows) -> Bools:
     """Which ends' closures have been agreed, and have no say in a belief with that evidence."""
     owners, unused = np.where(rows["owned"], robot, rows["peer"]), rows["heard"].copy()
-    for owner in evidence.included.keys() & set(owners.tolist()):
-        seqs, rejected = rows["seq"][at := owners == owner], evidence.rejected
-        is_rejected = np.isin(seqs, rejected[rejected[:, 0] == owner, 1])
-        unused[at] &= is_rejected | ~within(evidence.included[owner], seqs)
+    seqs = rows["seq"].copy()
+    rejected = {*map(tuple, evidence.rejected[np.isin(evidence.rejected[:, 1], seqs)].tolist())}
+    is_rejected = np.array(
+        [x in rejected for x in zip(owners.tolist(), seqs.tolist(), strict=True)], np.bool_
+    )
+    for at in batches(owners):
+        if (included := evidence.included.get(int(owners[at[0]]))) is not None:
+            unused[at] &= is_rejected[at] | ~within(included, seqs[at])
     return unused
 
 
@@ -120,13 +124,17 @@ class Solved(NamedTuple):
 
 
 class SolvedBlocks:
-    """A cache by block. One is dropped when a closure that bore on it leaves the evidence."""
+    """A cache by block. One is dropped when a closure that bore on it leaves the evidence.
+
+    Steps and answers share it, so that a first snapshot finds the whole path's forces solved.
+    """
 
     def __init__(self, open_scratch: Callable[[], BinaryIO]) -> None:
         self.blocks: dict[int, Solved] = {}
         self._loads = Shelf(open_scratch, must_keep=True)
         self._bearing = Shelf(open_scratch, must_keep=True)  # The owner and seq of each such closure.
         self._setbacks: dict[int, int] = {}  # By the owners of those closures, as of the last check.
+        self.reader: object = None  # For whose evidence that was.
 
     def keep(self, block: int, poses: Ints, forces: Floats, stiffness: Floats, bearing: Ints) -> None:
         self._bearing.put(block, bearing.tobytes())
@@ -163,7 +171,7 @@ class EndForces:
         self, group: Group, robot: int, ends: Ends, believed: Standing, solved: SolvedBlocks
     ) -> None:
         self._group, self._robot, self._ends, self._believed = group, robot, ends, believed
-        self._solved = solved
+        self._solved, self._token = solved, object()
         self._blocks: dict[int, tuple[Ints, Floats, Floats]] = {}
 
     def on(self, first: int, last: int) -> tuple[Ints, Floats]:
@@ -190,9 +198,10 @@ class EndForces:
         return poses[chosen], forces[chosen], stiffness[chosen]
 
     def _block(self, block: int) -> tuple[Ints, Floats, Floats]:
-        if not self._blocks:
-            self._solved.check(self._believed)
         if block not in self._blocks:
+            if self._solved.reader is not self._token:
+                self._solved.check(self._believed)
+                self._solved.reader = self._token
             old = self._solved.blocks.get(block)
             if not old or old.changes != self._ends.changes(*old.pages) or self._has_changed(old):
                 self._solved.blocks[block] = self._solve(block)

@@ -79,6 +79,10 @@ class Samples:
             blocks = range(start, min(start + _SWEPT_BLOCKS, last + 1))
             yield [segment for at in blocks for segment in _decode(self._shelf.get(at))]
 
+    def takes_turns(self, blocks: int) -> bool:
+        """Whether a path so long is more than one sweep."""
+        return blocks > _SWEPT_BLOCKS
+
     def sweep(self, segments: Segments, forces: Forces, last: int) -> None:
         """Leaves a snapshot little to do: renews the newest blocks up to that one, and the others in turn."""
         first = self._unswept if self._unswept <= last else 0
@@ -87,6 +91,11 @@ class Samples:
         if stop <= last:
             self.renew(segments, forces, max(last + 1 - _NEW_BLOCKS, stop), last)
         self._unswept = stop if stop <= last else 0
+
+    @property
+    def is_midway(self) -> bool:
+        """Whether the sweeps have yet to reach the end of the path this time round."""
+        return self._unswept > 0
 
     def renew(self, segments: Segments, forces: Forces, first: int, last: int) -> None:
         self._make_room(last + 1)
