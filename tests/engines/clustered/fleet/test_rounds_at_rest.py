@@ -1,11 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered import mapper
 from driftmap.engines.clustered.closures.expected import PATIENCE_S
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.path import pins
-from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.sums.delivery import FLOOD_S, LONGEST_WAIT_S
+from driftmap.engines.clustered.wire import letters, terms
 from driftmap.engines.clustered.wire.topics import subject_of
+from driftmap.model.source import LinkEvent
 from tests.engines.clustered.closures.bench import convoy
 from tests.engines.clustered.fleet.table import Table, demo
 
@@ -97,3 +100,53 @@ def test_a_stranger_is_answered_during_a_catch_up_unless_the_id_has_had_other_li
     table.run_for(10.0)
     assert not table.robot(0).front.exchange.in_sync
     assert any(x.sender == 0 and x.channel == letters.CHANNELS[2] for x in table.letters) != has_restarted
+
+
+def with_a_distant_custodian():
+    """Robot 0 has summed a tunnel, and stopped. Robot 3, three hops away, is then given the same tunnel."""
+    logs = convoy(2, 600, [(1, 310, 0, 301)])
+    first, second = ([replace(m, t=0.0) for m in log] for log in logs.values())
+    links = [LinkEvent(0.0, robot, robot + 1, up=True) for robot in range(3)]
+    table = Table({0: first, 1: [], 2: [], 3: []}, links).rest()
+    table.give(3, second)
+    return table
+
+
+def loses_terms(letter):
+    return letter.channel == terms.CHANNEL
+
+
+def test_a_robot_is_done_before_its_terms_are_summed_and_nobody_settles_until_they_are():
+    table = with_a_distant_custodian()
+    table.loses, before = loses_terms, len(table.records)
+    table.run_for(8.0)
+    assert table.status(3).engine["terms_on_their_way"] and table.engine(3).progress().is_done
+    assert not any(table.status(robot).settled for robot in table.up)
+    said, table.loses = table.records[before:], lambda letter: False
+    table.rest().assert_exact()
+    assert table.records[before:] == said
+
+
+@pytest.mark.parametrize(("large_fleet", "custodian"), [(0, 0), (32, 3)])
+def test_custody_stays_where_it_is_when_a_large_fleet_has_stopped(monkeypatch, large_fleet, custodian):
+    monkeypatch.setattr(mapper, "LARGE_FLEET", large_fleet)
+    table = with_a_distant_custodian().rest()
+    assert {held.custodian[0] for held in table.engine(1)._mapper._holdings.sums.values()} == {custodian}
+
+
+def test_so_do_flooded_terms_until_some_robot_works_on(monkeypatch):
+    monkeypatch.setattr(mapper, "LARGE_FLEET", 0)
+    table = with_a_distant_custodian()
+    table.loses = loses_terms
+    table.run_for(FLOOD_S + 10)
+    table.loses, before = lambda letter: False, table.rest().snapshot(3)
+    table.reboot(3)
+    table.run_for(2 * LONGEST_WAIT_S)
+    table.assert_same(before)
+    table.assert_exact()
+    assert table.status(3).engine["terms_on_their_way"]
+    table.run_until(200.0)
+    table.give(1, [replace(m, t=200.0) for m in table.logs[0]])
+    table.rest().run_for(LONGEST_WAIT_S)
+    assert not table.total("terms_on_their_way")
+    table.assert_exact()

@@ -78,8 +78,10 @@ class Stating:
         is_renewed = bool(mapper and mapper.addressed and self._marks.renew(mapper.addressed[1]))
         is_due = is_renewed and 2 * now_s - self._renewed_s > self._flooded_s + self.gap_s  # By the next.
         self._renewed_s = now_s if is_renewed else self._renewed_s
-        if not (mapper and before and before.marks) or done:
+        if not (mapper and before and before.marks):
             marked, confided = self._marks.newest, None
+        elif done:  # Its terms go by letter too, and may outrun the flood.
+            marked = confided = self._marks.newest
         elif mapper.is_paused:
             marked, confided = before, self._marks.newest
         elif is_large and not (is_due or before.done or before.breaks != self._marks.newest.breaks):

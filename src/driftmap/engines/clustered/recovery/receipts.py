@@ -98,6 +98,7 @@ class Receipts:
         self._looked: object = None  # What there was at the last look.
         self._weighed: object = None
         self._due_s: dict[bytes, float] = {}
+        self._is_stale = False  # It has been out of sync since the last look.
         self.wake_s = inf
 
     def look(self, flaws: Flaws | None = None) -> bool:
@@ -107,7 +108,7 @@ class Receipts:
             self._unpinned = flaws.unpinned
             self._unsound = {x.source for x in flaws.barred if x.is_unsound and isinstance(x.source, tuple)}
         self._overlaps = Overlaps(self._holdings, self._raw, self._retained, self._unpinned, self._unsound)
-        self._weighed = None
+        self._weighed, self._is_stale = None, False
         self._misplaced = {x: n for x, n in self._misplaced.items() if not self._holdings.has_receipt(x)}
         return self._overlaps.costs or bool(self._misplaced or self._overlaps.dropped.sizes)
 
@@ -115,7 +116,7 @@ class Receipts:
         """`can_reissue` says whether an owner is in reach, with all that it has shared in its log."""
         holdings = self._holdings
         if not in_sync:  # Receipts may be on their way.
-            self._due_s, self._weighed, self.wake_s = {}, None, inf
+            self._due_s, self._weighed, self.wake_s, self._is_stale = {}, None, inf, True
             return []
         if (holdings.skipped and self._looked != holdings.upsets) or now_s >= self.wake_s:
             self._looked = holdings.upsets
@@ -125,6 +126,10 @@ class Receipts:
         if self._weighed != (weighed := (owners, gone, self._kept.version if self._overlaps.costs else 0)):
             turns, self._weighed = self._misplaced | dict(self._wanted(owners, gone)), weighed
             self._due_s = {x: min(self._due_s.get(x, inf), now_s + TURN_S * n) for x, n in turns.items()}
+        if self._due_s and self._is_stale:  # What was lacking then may have come. Waiting takes back `Done`.
+            self._due_s = {}
+            self.look()
+            return self.step(now_s, in_sync, can_reissue)
         due = [body for body, due_s in self._due_s.items() if now_s >= due_s]
         for body in due:
             del self._due_s[body]

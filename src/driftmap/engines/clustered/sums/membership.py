@@ -23,6 +23,9 @@ class Membership:
     round_trip_s: int = 0
     author: Callable[[int, int], list[int]] = lambda robot, seq: []  # See `Lineages.author`.
     supersedes: tuple[int, ...] = ()  # The names of this drive's lives under other ids.
+    # A large fleet is coming to rest, or is at rest. Whatever moves then is waited for by all, at the pace of
+    # the slowest download. So custody and flooded terms stay where they are. See journal/last-word.md.
+    has_stopped: bool = False
 
     def has(self, life: Life) -> bool:
         robot, number = life
