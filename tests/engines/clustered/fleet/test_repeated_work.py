@@ -11,6 +11,7 @@ from driftmap.engines.clustered.closures.forces import EndForces, SolvedBlocks
 from driftmap.engines.clustered.evidence import evidence
 from driftmap.engines.clustered.path import samples
 from driftmap.engines.clustered.sensors import calibrating
+from driftmap.engines.clustered.sums.held import HeldSum
 from driftmap.model.messages import Reach
 from driftmap.outliers.sensors.miscalibration import Miscalibration
 from tests.engines.clustered.drives import drive
@@ -103,6 +104,15 @@ def test_a_robot_that_waits_for_others_prepares_a_long_path_for_a_snapshot(monke
     made = calls_of(monkeypatch, samples.Samples, "_make")
     table.snapshot(0)
     assert all(block >= len(segments.store.blocks) - 1 for _, segments, _, block in made)
+
+
+def test_and_lays_out_the_sums_that_its_solve_will_take(monkeypatch):
+    table = settled()
+    table.reboot(0)
+    solving = table.engine(0)._mapper.solving
+    solving.lay_out_sums()
+    shares = calls_of(monkeypatch, HeldSum, "share")
+    assert len(solving.outlook().landmarks().ids) and solving._holdings.sums and not shares
 
 
 def test_a_conflict_does_not_have_one_solutions_calibration_estimated_twice(monkeypatch):
