@@ -25,7 +25,17 @@ What is left covers the mirror images, and the audit passes it.
 One of the three falls back if it is flipped alone, so it did not count as tied, and no set of tied beacons had it. Among up to five such beacons, of which two tie, every set is now tried. No set is tried twice from one start, which pays for that.
 Among more beacons the search is still only over those that tie, and over rows of them.
 
-**Left.** Of seeds 0 to 99, two fail, as they did before that change. In 79 robot and audit agree, and every flip falls back to one minimum. A beacon is 33 m round its arc of 24 m radius, which is four of its sigmas along the arc, but 19 of its ellipse's.
-In 65 the robot has a lower minimum than the audit's first, and poses 1.84 times as wide as the batch's. Neither was traced further.
+**Far round its arc.** In seed 79, robot and audit agree, and every flip falls back to one minimum. A beacon is 33 m round its arc of 24 m radius, which is four of its sigmas along the arc, but was 19 of its ellipse's.
+The arc's sag was taken from the beacon's variance with the poses held still, which gave a sigma of 4 m. But a path of 4 m bends to suit its beacons, and the sigma from a pose that sights it is 7.7 m.
+The sag was also one for three sigmas, and it grows with their square. Now the arc is covered like any other rival, as far round as it ties, and by the variance from that pose.
+
+| | seed 79, sigmas | seeds 100 to 399: the worst | over 4 sigma | in their 95% ellipses | median sigma, m |
+| --- | --- | --- | --- | --- | --- |
+| before | 19.0 | 4.7 | 2 | 96.9% | 19.6 |
+| now | 2.9 | 3.7 | 0 | 99.3% | 24.9 |
+
+By arithmetic, the right variance alone would have left seed 79 at nearly six sigma. The same landmarks count as loose as before, so no other answer changes. Nothing more is sent or kept.
+
+**Left.** In seed 65 the robot has a lower minimum than the audit's first, and poses 1.84 times as wide as the batch's. It was not traced further.
 
 **Tests.** `test_a_short_drive_among_unsurveyed_beacons_passes_the_audit` and the next.

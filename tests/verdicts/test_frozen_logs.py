@@ -12,7 +12,7 @@ from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Measurement, Odometry
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_calibration import converged
-from tests.open_bugs import open_bug, with_control
+from tests.open_bugs import with_control
 from tests.verdicts.told import MISSED, REJECTED, worst_sigmas
 
 
@@ -54,9 +54,7 @@ def test_a_short_drive_among_unsurveyed_beacons_passes_the_audit():
     assert (verdict := converged(table)).held, verdict.detail
 
 
-@pytest.mark.parametrize(
-    "seed", [0, 1, 2, 13, pytest.param(79, marks=open_bug(MISSED, "it lies far round its arc"))]
-)
+@pytest.mark.parametrize("seed", [0, 1, 2, 13, 79])
 def test_and_the_same_drive_holds_the_truth_wherever_its_beacons_are(seed):
     """The recording has no truth. So its steps become the true ones, and its ranges are measured again."""
     [log], rng, group = frozen("radio_beacons")["logs"], np.random.default_rng(seed), GROUPS[2]
