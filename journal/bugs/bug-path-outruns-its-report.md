@@ -47,6 +47,10 @@ and 0.45 s later a settled peer, which has yet to hear of that, is asked for the
 **Large fleets** kept that fault for a while, since they reported only the steady pose. Now every report has both, and a fleet of over 100 [floods fewer of them](../fewer-states.md).
 Its neighbours get the rest, and one of them floods the last if the robot is lost. That takes up to 10 s, and until then distant robots give an earlier pose, which is right, with its own id and time.
 
+That was still wrong after a wipe, since the new life says at once that it is done, and distant robots were then settled with a pose that was 32 s older. Holders take turns by the number of their neighbours with lower ids,
+but those need not be the lost robot's neighbours, so the first turn was often nobody's. Now the two neighbours that it had chosen as witnesses don't wait after a start. That is at most two more records for each start in a fleet of over 100,
+and they are withdrawn with the robot's next report. For all neighbours to flood at once would cost as many records as it has neighbours (`test_no_robot_is_settled_with_an_earlier_pose`).
+
 A report by release 0.6 or earlier has no steady pose, and is given as it is until its robot reports again.
 
 **An earlier way** to the same symptom was mended before. In schedule 6379 a power loss took a report and left its path, and the next life said nothing until its own first piece. A new life now reports at once

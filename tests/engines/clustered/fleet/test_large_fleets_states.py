@@ -13,14 +13,20 @@ from tests.engines.clustered.fleet.test_where_the_others_are import passed_on
 DRIVER, NEIGHBOURS, DISTANT = 0, (1, 2, 3), 4
 
 
-@pytest.fixture
-def table(monkeypatch):
-    """It counts as a fleet of 400."""
+@pytest.fixture(autouse=True)
+def as_a_fleet_of_400(monkeypatch):
     monkeypatch.setattr(stating, "FEW_ROBOTS", 0)
     monkeypatch.setattr(stating, "_STATES_PER_S", 0.01)
-    pairs = [(a, b) for b in NEIGHBOURS for a in range(b)] + [(NEIGHBOURS[-1], DISTANT)]
-    logs = {DRIVER: renumbered([PRIOR, *drive(2, 2400)])} | {robot: [] for robot in (*NEIGHBOURS, DISTANT)}
+
+
+def linked(pairs):
+    logs = {robot: [] for pair in pairs for robot in pair} | {DRIVER: renumbered([PRIOR, *drive(2, 2400)])}
     return Table(logs, [LinkEvent(0.0, *pair, up=True) for pair in pairs])
+
+
+@pytest.fixture
+def table():
+    return linked([(a, b) for b in NEIGHBOURS for a in range(b)] + [(NEIGHBOURS[-1], DISTANT)])
 
 
 def newest_pose(table, robot):
@@ -55,6 +61,20 @@ def test_every_robot_comes_to_have_the_newest_pose_of_one_that(table, fault):
     assert len(passed_on(table, DISTANT)) == 1
     table.kill(DRIVER)
     assert_judged_right(table, peers=[DRIVER])
+
+
+def test_no_robot_is_settled_with_an_earlier_pose_of_one_that_has_lost_its_disk():
+    """Its one neighbour has four others with lower ids, which have no report to pass on."""
+    table = linked([(robot, 5) for robot in range(5)])
+    table.run_until(52)
+    assert (pose := newest_pose(table, 5)) > newest_pose(table, DISTANT) + 500
+    table.wipe(DRIVER, feed_again=False)
+    table.restart(DRIVER)
+    listed = set()
+    for _ in range(100):
+        table.run_for(0.1)
+        listed |= {newest_pose(table, DISTANT)} if table.status(DISTANT).state == "settled" else set()
+    assert listed == {pose}
 
 
 def test_what_was_passed_on_is_withdrawn_once_the_robot_has_flooded_a_newer_report(table):

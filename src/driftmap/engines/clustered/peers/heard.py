@@ -82,6 +82,7 @@ class Heard:
         self._earlier: dict[int, list[Word]] = defaultdict(list)  # By robot: what others have passed on.
         self._flooded: dict[int, dict[int, bytes]] = defaultdict(dict)  # By robot and life: its live state.
         self.confided: dict[int, Word] = {}  # By robot: a word that only its neighbours were given since.
+        self.witnessed: set[int] = set()  # The robots whose last letter made this one of their two witnesses.
         self._refused: dict[int, set[bytes]] = {}  # By robot: the states that the last solve could not place.
         self.changed: set[int] = set()  # The robots of which there is news for `peers/relayed_poses.py`.
         for source in covered:
@@ -100,6 +101,7 @@ class Heard:
         """A neighbour's letter, which may have been overtaken."""
         word = _word(said.robot, said.life, said.state, inf) if said.state else None
         known = self.confided.get(said.robot)
+        (self.witnessed.add if said.trail else self.witnessed.discard)(said.robot)
         if word and self.is_unflooded(word) and not (known and known.said.pose >= word.said.pose):
             self.confided[word.robot] = word
             self._add(word.robot, word.life, word.body)

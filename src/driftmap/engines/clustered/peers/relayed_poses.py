@@ -6,7 +6,8 @@ the robot too. A holder has at most one such record for each robot, and withdraw
 can be placed, or another holder's record is as good.
 
 In a large fleet only its neighbours may have a robot's newest report. They pass that on in the same way if
-the robot leaves or starts again, until it has flooded one that is as new.
+the robot leaves or starts again, until it has flooded one that is as new. After a start its two witnesses
+don't wait for their turns, since the fleet may be settled as soon as it says that it is done.
 """
 
 from collections import defaultdict
@@ -60,10 +61,11 @@ class RelayedPoses:
             if word and self._is_wanted(word, shared) and not (own and own.said.pose >= word.said.pose):
                 changed.discard(robot)
                 wait_s = _neighbours_turn_s(membership) if robot in confided else wait_for_turn_s(membership)
-                if now_s >= self._due_s.setdefault(robot, now_s + wait_s):
+                is_urgent = robot in restarted and robot in self._heard.witnessed
+                if is_urgent or now_s >= self._due_s.setdefault(robot, now_s + wait_s):
                     body = PassedOn(word.life, word.body).to_bytes()
                     drafts.append(Draft(Subject.RELAYED_POSES, robot, robot, body))
-                    del self._due_s[robot]
+                    self._due_s.pop(robot, None)
                 continue
             (changed.discard if is_absent else changed.add)(robot)  # It is looked at again when it leaves.
             self._due_s.pop(robot, None)
