@@ -82,3 +82,5 @@ The [allowance for curvature](curvature.md) is meant for that, and goes by how f
 A stretch of 10% along the line is no scatter, and it had cancelled the whole turn. Now only the part of the sensors' likeliest move that is across the line counts. The worst tag is 1.2 sigma off, and nothing changes where no error is covered.
 
 **Tests.** `test_a_fleet_with_a_wrong_tag_size_settles_at_the_batch_solution` and `test_its_path_is_summed_once_earlier_passes_hold_the_ground`.
+
+The same change mended `test_a_slightly_wrong_tag_size_in_space_disputes_no_tag`, in which a size that is 3% wrong had disputed nine sound tags. A bisection showed that. The test is `long`, so its mark had stayed on unnoticed.

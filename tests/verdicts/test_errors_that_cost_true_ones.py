@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.open_bugs import open_bug_with_control
+from tests.open_bugs import open_bug_with_control, with_control
 from tests.verdicts.mines import Camera, Inclinometer, Mine, Wheels, go
 from tests.verdicts.told import DISPUTED, REJECTED, played
 
@@ -15,7 +15,7 @@ def one_wrong_tag_size(share):
 
 
 @pytest.mark.long
-@open_bug_with_control(DISPUTED, "not traced")
+@with_control
 def test_a_slightly_wrong_tag_size_in_space_disputes_no_tag(trigger):
     played(one_wrong_tag_size(0.03 * trigger)).require_undisputed()
 

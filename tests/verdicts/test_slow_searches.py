@@ -86,7 +86,7 @@ def test_a_slippery_floor_keeps_solves_short(monkeypatch, trigger):
 
 
 @LONG
-@open_bug_with_control(TENFOLD, "its path stays raw and in conflict")
+@with_control
 def test_a_biased_gyro_in_space_keeps_solves_short(monkeypatch, trigger):
     mine = Mine(1, 120, dim=3).hang_tags()
     camera = Camera(0.04, gives_positions=True, every=10, chance=0.8)
