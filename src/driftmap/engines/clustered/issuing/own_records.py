@@ -14,6 +14,8 @@ from driftmap.model.spans import NetChange, Spans
 
 ECHO_WAIT_S = 3.0  # The exchange hands a record back at once, unless it holds a higher one.
 _LAST = 2**63
+# A revision doubles to pass one that it can't see, but no faster than this, or it would run out in 47 tries.
+_LONGEST_LEAP = 2**44
 _MERGED = {
     *(Subject.PIECE, Subject.CONDITIONAL, Subject.SINGLE, Subject.TERM),
     *(Subject.RETAINED, Subject.OLD_BOUNDARY, Subject.RELAYED_POSES),
@@ -76,7 +78,8 @@ class OwnRecords:
             if record in self._wanted:
                 known = self._spans.next_revision(self._robot, record.topic, record.first, record.last)
                 self._forget(record)
-                revision = self._signed(record.topic, max(known, 2 * record.revision + 1))
+                leap = min(record.revision + 1, _LONGEST_LEAP)
+                revision = self._signed(record.topic, max(known, record.revision + leap))
                 net.extend(self._issue(replace(record, revision=revision)))
         return net.take()
 
