@@ -5,7 +5,6 @@ import pytest
 from driftmap.engines.clustered.identity.marks import Marks
 from driftmap.virtual.aims import used_ids
 from driftmap.virtual.used_ids import trial_of
-from tests.open_bugs import open_bug
 
 
 def test_closures_that_the_first_vehicle_rejected_unnamed_go_to_the_second():
@@ -51,7 +50,6 @@ def test_a_newcomer_that_is_still_catching_up_does_not_mix_its_log_with_the_firs
 
 
 @pytest.mark.long
-@open_bug("shrinks", "they fit both vehicles, so they are left out once the second one's poses have come")
-def test_closures_that_fit_both_vehicles_never_leave_a_belief():
+def test_weak_closures_that_fit_both_vehicles_never_leave_a_belief():
     violation = trial_of(used_ids(47200007), "clustered").run().violation
     assert violation is None, str(violation)

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from driftmap.engines.clustered.identity import migrated_terms
 from driftmap.model.measurements import Closure, PosePrior, Start
@@ -25,13 +26,14 @@ def closure_to(vehicle, pose):
     return closure(own_pose, 0, pose, [0.0, 0.0, 0.0], t=10.0)
 
 
-def mixed_up(meant, kind="summed", has_priors=True, apart=(OWNER, SECOND)):
+def mixed_up(meant, kind="summed", has_priors=True, apart=(OWNER, SECOND), trusted=False):
     """The owner drives beside the second vehicle, and robot 1 beside the first. `meant` is by pose."""
     logs = {x: drive(200, x + 1, start_m, **KINDS[kind]) for x, start_m in STARTS_M.items()}
     if not has_priors:
         start = Start(seq=0, t=0.0, pose=0)
         logs = {x: [start if isinstance(m, PosePrior) else m for m in log] for x, log in logs.items()}
-    logs[OWNER] = renumbered([*logs[OWNER], *(closure_to(x, pose) for pose, x in meant.items())])
+    closures = (replace(closure_to(x, pose), trusted=trusted) for pose, x in meant.items())
+    logs[OWNER] = renumbered([*logs[OWNER], *closures])
     table = Table(logs | {1: drive(20, 2, **KINDS[kind]), SPARE: []})
     table.partition(apart)
     table.run_for(1.5)
@@ -112,6 +114,17 @@ def test_where_nothing_tells_the_drives_apart_a_closure_stays_out_and_is_listed(
     assert peers_of(table.rest()) == {}
     last = len(table.logs[OWNER]) - 1
     assert all(table.status(robot).left_out == [(OWNER, last - 2, last)] for robot in table.up)
+
+
+def test_but_one_that_is_too_weak_to_mislead_goes_to_the_likelier(monkeypatch):
+    """The two have left one dock, and tags place their poses better than a closure does."""
+    monkeypatch.setitem(STARTS_M, SECOND, STARTS_M[0])
+    table = mixed_up(meant := dict.fromkeys((40, 80, 120), SECOND), trusted=True)
+    renamed(table, SECOND, SECOND, 0)
+    table.heal()
+    assert peers_of(table.rest()).keys() == meant.keys()
+    assert not any(table.status(robot).left_out for robot in table.up)
+    table.assert_exact()
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -6,7 +6,8 @@ the owner has no say, so the verdict is a function of the evidence that is held.
 
 A closure goes to the one drive that it fits, or fits far better, or that is left when the others refute it.
 If all refute it, it is rejected. If the tests can't tell, it stays with the one drive that had pinned its
-pose under that id. If two had, it stays out of the belief, and is listed as left out.
+pose under that id. If two had, it stays out of the belief, and is listed as left out, unless it is too weak
+to mislead. It then goes to the likelier, and so stays in use as their poses come and go.
 """
 
 from collections import defaultdict
@@ -43,6 +44,7 @@ class _Reading:
     factor: Factor
     fits: bool = False
     is_refuted: bool = False
+    is_weak: bool = False  # The belief knows all that it measures better than it does.
     cost: float = inf  # Twice the negative logarithm of its likelihood, but for a constant.
     beside: list[Factor] = field(default_factory=list)  # Its owner's closures just before and after it.
 
@@ -130,12 +132,10 @@ def _meant(
     rivals = {x for x in drives.pinners.get(named, ()) if x in (fitting or (None, *possible))}
     if not rivals:
         return posted if posted in (fitting or tested) else None
-    return _only(tested) if rivals == set(tested) else None
-
-
-def _only(ids: Iterable[int]) -> int | None:
-    some = list(ids)
-    return some[0] if len(some) == 1 else None
+    if rivals == set(tested) and len(tested) == 1:
+        return tested[0]
+    is_harmless = bool(fitting) and all(readings[x].is_weak for x in fitting)
+    return min(fitting, key=lambda x: readings[x].cost) if is_harmless else None
 
 
 def _readings(
@@ -190,6 +190,8 @@ def _test(group: Group, readings: Sequence[_Reading], belief: Belief) -> None:
         covariance = spread + _noise(reading.factor)
         reading.is_refuted = not _passes(residual, covariance, belief)
         reading.cost = _square(residual, covariance, belief) + np.linalg.slogdet(covariance)[1]
+        root = reading.factor.root
+        reading.is_weak = bool(np.linalg.eigvalsh(root @ spread @ root.T)[-1] < 1)
         reading.fits = bool(is_segmentation) and not reading.is_refuted
 
 
