@@ -1,6 +1,6 @@
 """The terms of closures that both robots have agreed, while they wait for the path under their two poses."""
 
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -40,13 +40,6 @@ class Agreed:
 
     def forget(self, seq: int) -> None:
         self._terms = [pair for pair in self._terms if pair[1].cover.ranges[0, 0] != seq]
-
-    def take_with(self, peers: Set[int]) -> list[int]:
-        """Forgets those that one of those robots has answered, and returns their seqs."""
-        terms = (term for _, term in self._terms if peers & {*term.needs[:, 0].tolist()} - {self._robot})
-        for seq in (seqs := [int(term.cover.ranges[0, 0]) for term in terms]):
-            self.forget(seq)
-        return seqs
 
     def review(self, is_lost: Callable[[int, int], bool]) -> None:
         """`is_lost` tells whether a peer's log has lost a seq."""
