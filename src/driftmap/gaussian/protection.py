@@ -61,8 +61,12 @@ class Gaps(NamedTuple):
 class Protection:
     """Against those of a solution's claims, each a factor that is in, over one pose or one landmark."""
 
-    def __init__(self, solution: Solution, claims: Ints) -> None:
-        problem = solution.problem
+    def __init__(self, solution: Solution, claims: Ints, made_up: Floats) -> None:
+        """Each claim's position has so much information that is `made_up`, and so checks nothing."""
+        problem, self._made_up = (
+            solution.problem,
+            made_up[:, None] * _GROSS_M**2,
+        )  # A gross fault's χ² by that.
         self._group, self._sigma = problem.group, solution.sigma
         # Any rows that tilts add to a stretch of odometry come after those of its steps.
         self._rows = problem.claim_rows[claims].clip(max=problem.group.dof)
@@ -108,7 +112,8 @@ class Protection:
         gross = np.ones(held.shape)  # In sigmas.
         if len(weak := np.flatnonzero(redundancy[:, -1] < _AMPLE_REDUNDANCY)):
             gross[weak] = self._gross_sigmas(weak, axes[weak])
-        is_unchecked = redundancy < np.minimum(most / gross**2, _AMPLE_REDUNDANCY) + _LEAST_REDUNDANCY
+        least = np.minimum((most + self._made_up) / gross**2, _AMPLE_REDUNDANCY) + _LEAST_REDUNDANCY
+        is_unchecked = redundancy < least
         sizes = np.where(is_unchecked, gross, np.sqrt(most / np.maximum(redundancy, _LEAST_REDUNDANCY)))
         claim, axis, row = np.indices(axes.shape)
         is_real, faults = row < self._rows[:, None, None], sizes[..., None] * axes.mT

@@ -12,7 +12,7 @@ from driftmap.geometry.group import Group
 from driftmap.model.arrays import Floats
 
 _LOOSEST_RAD = 0.5  # A rotation with a larger sigma about any axis places nothing.
-_FREE_M = 900.0  # A prior with this sigma still ties two frames, but the tag's position holds them.
+FREE_M = 900.0  # A prior with this sigma still ties two frames, but the tag's position holds them.
 
 
 class Rotation(NamedTuple):
@@ -48,6 +48,6 @@ def prior_of(group: Group, seen: Rotation, surveyed: Rotation, sharing: int) -> 
     """The value and root for the pose that saw it. So many sightings share the survey's weight."""
     turns = slice(group.dim, None)
     variances, axes = np.linalg.eigh(seen.covariance + sharing * surveyed.covariance)
-    root = np.eye(group.dof) / _FREE_M
+    root = np.eye(group.dof) / FREE_M
     root[turns, turns] = (group.adjoint(seen.pose)[turns, turns] @ axes / np.sqrt(variances.clip(1e-12))).T
     return group.compose(surveyed.pose, group.inverse(seen.pose)), root

@@ -15,7 +15,8 @@ from driftmap.gaussian.factor import MINE, Claim, Factor, PoseKey
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints
 from driftmap.geometry import Group
-from driftmap.geometry.tag_poses import Rotation, prior_of
+from driftmap.geometry.tag_poses import FREE_M, Rotation, prior_of
+from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.hypotheses.conflicts import Conflict, OtherAnswers
 from driftmap.outliers.inliers import IN
 from driftmap.outliers.selection import Selection
@@ -64,6 +65,17 @@ def with_rotations(
             return replace(placed, hinges=noted, rotations=verdicts), out
         priors = {prior: claim for prior, claim in priors.items() if prior not in blamed}
     return replace(plain, hinges=noted, rotations={claim.name: False for claim in looks}), refuted
+
+
+def made_up_holds(selection: Selection, claims: Ints) -> Floats:
+    """By claim: for a survey, the information on its position that those priors only seem to add."""
+    looks, holds = Counter[int](), np.zeros(len(claims))
+    for tag, _, offered in selection.hinges:
+        looks[tag] += sum(selection.rotations.get(claim.name, False) for claim in offered)
+    for n, at in enumerate(claims.tolist() if looks else ()):
+        if (factor := selection.solution.problem.claims[at].factor) and factor.landmarks:
+            holds[n] = looks[factor.landmarks[0]] / FREE_M**2
+    return holds
 
 
 def _surveys(selection: Selection) -> dict[int, Rotation]:

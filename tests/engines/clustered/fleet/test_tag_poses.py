@@ -218,3 +218,12 @@ def test_the_audit_faults_an_answer_that_overlooks_a_rotation():
     answer = Table({0: renumbered([*as_points(bay.group, [survey]), *log])}).rest().snapshot(0)
     faults = Auditor({0: renumbered([survey, *log])}.get).examine(answer).faults
     assert faults == ["leaves pose 0 in a local frame, though tag 0 places it"]
+
+
+@both
+def test_looks_at_a_tag_do_not_check_its_survey(dim):
+    bay = Bay(dim, 2)
+    table = Table({robot: renumbered([*[bay.survey()] * (not robot), *bay.log(2.0)]) for robot in range(3)})
+    joint = table.rest().engine(0).joint([0], [], None)
+    assert len(table.snapshot(0).evidence.rotations) > 30
+    assert np.isinf(joint.each(np.array([0])).protection_m).all()
