@@ -24,6 +24,16 @@ class Estimate(NamedTuple):
     covariance: np.ndarray
 
 
+def local_estimates_in(call):
+    """Of a snapshot or a pose. A local frame is named after its origin."""
+    body = call["body"]
+    for owner, items in (TAG, body.get("landmarks", ())), (call["robot"], body.get("poses", [body])):
+        for item in (item for item in items if item["frame"] != "mine"):
+            origin = tuple(map(int, item["frame"].split(":")[1:]))
+            if (key := (owner, item["id"])) != origin:
+                yield Estimate(key, origin, item["mean"], np.array(item["covariance"]))
+
+
 def estimates_in(record, call):
     """Those in local frames are left out."""
     body, name, robot = call["body"], name_of(call), call["robot"]

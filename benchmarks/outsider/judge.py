@@ -18,12 +18,14 @@ from benchmarks.outsider.estimates import (
     estimates_in,
     evidence_key,
     keys_of_joint,
+    local_estimates_in,
     snapshot_in,
     truth_of,
 )
 from benchmarks.outsider.record import LOSSES, name_of, query_of
 
 SETTLE_S, AGE_S, LEAST_RATIO, CLOSE_M, CLOSE_RAD = 30.0, 1.5, 0.9995, 0.01, 0.001  # All from the manual.
+CATCH_UP_S, LINK_BYTES_PER_S = 8.0, 12_500  # So are these.
 RARE = 1e-8  # A run has about 100,000 estimates.
 LEAST_COVERAGE = 0.85  # One run's errors are correlated, so only many runs can show 95%.
 QUICK = "pose", "nearby", "relative"
@@ -38,6 +40,9 @@ class Judge:
         self._saved()
         self._answered()
         self._evidence()
+        self._cut_off()
+        self._lost_disks()
+        self._links()
         self._truth()
         self._beside_the_batch()
         self._rests()
@@ -94,7 +99,7 @@ class Judge:
         ):
             if record.is_excused(call) and call["status"] <= 200:
                 continue
-            check = "5 a cut-off robot answers" if record.is_cut_off(call) else "5 a running robot answers"
+            check = "5 a cut-off robot answers" if record.cut_off_since(call) else "5 a running robot answers"
             name = name_of(call) if call["event"] == "get" else call["event"]
             if call["status"] == 200:
                 self.figures[f"seconds for {name}"].append(call["at"] - call["asked"])
@@ -168,6 +173,57 @@ class Judge:
         is_least = call["body"]["peer_age_s"] == min(ages.values(), default=None)
         self._expect("5 `peer_age_s` is the least of the ages", is_least, call)
 
+    def _cut_off(self):
+        record = self._record
+        for call in record.answers(*ANSWERS):
+            if not (since := record.cut_off_since(call)):
+                continue
+            age, least = call["body"]["peer_age_s"], call["asked"] - since
+            is_old = age is None or age >= least - AGE_S
+            self._expect(
+                "5 a cut-off robot says how old its news is", is_old, call, f"{age}, not {least:.1f} s"
+            )
+            for owner, ranges in call["body"].get("evidence", {}).get("included", {}).items():
+                if ranges and int(owner) != call["robot"]:
+                    is_older = ranges[-1][1] <= record.sent(int(owner), since)
+                    self._expect("radio: a cut-off robot hears nothing", is_older, call, f"of {owner}")
+
+    def _lost_disks(self):
+        """It may lack its own last measurements, and closures to them. After 8 s it may answer anyway."""
+        record = self._record
+        for call in (x for x in record.answers("snapshot") if "held" in x):
+            start = record.faults(robot := call["robot"], ["restart"], until=call["asked"])[-1]
+            span = start["asked"], call["at"]
+            if record.faults(robot, ["isolate", "pause"], *span) or not record.had_company(robot, *span):
+                continue
+            included = record.included(call["body"]["evidence"])
+            count = sum(int(each.sum()) for each in included.values())
+            own = record.logs[robot][: record.sent(robot, start["asked"]) + 1]
+            spared = sum(not included[robot][m["seq"]] for m in own)
+            spared += sum(m.get("peer") == robot for log in record.logs.values() for m in log)
+            what = f"{count:,} of its {call['held']:,} measurements after {call['at'] - start['at']:.1f} s"
+            is_late = call["at"] - start["asked"] > CATCH_UP_S
+            is_whole = count + spared >= call["held"]
+            self._expect("5 a lost disk catches up before it answers", is_whole, call, what, is_late)
+
+    def _links(self):
+        """A tenth more allows for duplicates, and a second for the queue."""
+        record = self._record
+        for robot in record.robots:
+            for before, call in pairwise(x for x in record.answers("status") if x["robot"] == robot):
+                if record.faults(robot, ["restart"], before["asked"], call["at"]):
+                    continue
+                old, new = (
+                    {x["robot"]: x["bytes_received"] for x in each["body"]["links"]["neighbours"]}
+                    for each in (before, call)
+                )
+                for peer in old.keys() & new.keys():
+                    share = (new[peer] - old[peer]) / (call["at"] - before["asked"] + 1) / LINK_BYTES_PER_S
+                    self.figures["part of its rate that a link carried"].append(share)
+                    self._expect(
+                        "radio: no link passes 100 kbps", share < 1.1, call, f"{share:.0%} from {peer}"
+                    )
+
     def _squared_sigmas(self, miss, covariance):
         return miss @ np.linalg.solve(covariance[: len(miss), : len(miss)], miss)
 
@@ -183,11 +239,16 @@ class Judge:
             for each in estimates_in(record, call):
                 miss = each.mean[: record.dimension] - truth_of(record, each)
                 self._covers(name_of(call), miss, each.covariance, call, each.key)
+        for call in record.answers("snapshot", "pose"):
+            for each in local_estimates_in(call):
+                miss = each.mean[: record.dimension] - truth_of(record, each)
+                self._covers("a local frame", miss, each.covariance, call, each.key)
 
     def _coverage(self):
         end = self._record.events["get"][-1]
         for name, inside in self.figures.items():
-            if name.startswith("inside") and len(inside) >= 100:
+            # Only a dozen robots have local frames, each for some seconds, which are too few draws.
+            if name.startswith("inside") and len(inside) >= 100 and "local" not in name:
                 what = f"{np.mean(inside):.1%} {name}"
                 self._expect("3 ellipses hold the truth", np.mean(inside) >= LEAST_COVERAGE, end, what)
 
@@ -289,6 +350,11 @@ class Judge:
                 for call in record.answers("snapshot", "robots"):
                     if took_s < inf and call.get("rest") == rest["name"] and call["robot"] in group:
                         (self._is_whole if name_of(call) == "snapshot" else self._lists_all)(call, group)
+        snapshots = {x["probe"]: x for x in record.answers("snapshot") if "probe" in x}
+        for call in record.answers("map"):
+            if call["rest"] in {x["name"] for x in record.events["settled"]} and call["probe"] in snapshots:
+                is_same = call["body"]["landmarks"] == snapshots[call["probe"]]["body"]["landmarks"]
+                self._expect("api: a settled map is the snapshot's", is_same, call)
 
     def _owed(self, robot, call):
         if robot not in self._record.indirect:

@@ -44,10 +44,27 @@ def _pose(events):
     return _last(events, "get", "pose", rest="whole", robot=1, body=lambda x: "reckoned_s" in x)["body"]
 
 
-def _refuse_when_cut_off(events):
+def _when_cut_off(events, path):
     heal = _last(events, "fault", do="heal")
-    call = _last(events, "get", "status", robot=heal["robot"], at=lambda at: at < heal["asked"])
-    call["status"] = 503
+    return _last(events, "get", path, robot=heal["robot"], at=lambda at: at < heal["asked"])
+
+
+def _hear_when_cut_off(events):
+    robot = str(((call := _when_cut_off(events, "snapshot"))["robot"] + 1) % events[0]["robots"])
+    call["body"]["evidence"]["included"][robot] = _evidence(events)["included"][robot]
+
+
+def _answer_from_an_old_disk(events):
+    for call in (x for x in events if "held" in x and x["status"] == 200):
+        included = call["body"]["evidence"]["included"]
+        included.update({robot: [[0, ranges[-1][1] // 4]] for robot, ranges in included.items() if ranges})
+
+
+def _move_in_a_local_frame(events):
+    def is_local(body):
+        return body["frame"] != "mine" and not body["frame"].endswith(f":{body['id']}")
+
+    _move(_last(events, "get", "pose", body=lambda x: "frame" in x and is_local(x))["body"], 5.0)
 
 
 def _bridged_log(events):
@@ -99,7 +116,17 @@ PLANTS = {
     "4 a settled group has all its evidence": lambda x: _add(_evidence(x)["included"]["2"][-1], 1, -1),
     "4 false measurements are rejected": lambda x: _evidence(x)["rejected"].clear(),
     "4 every tag is placed in the mine": lambda x: _at_rest(x, "snapshot")["landmarks"].pop(),
-    "5 a cut-off robot answers": _refuse_when_cut_off,
+    "3 the truth is in reach of a local frame": _move_in_a_local_frame,
+    "5 a cut-off robot answers": lambda x: _when_cut_off(x, "status").update(status=503),
+    "5 a cut-off robot says how old its news is": lambda x: _when_cut_off(x, "pose")["body"].update(
+        peer_age_s=0
+    ),
+    "5 a lost disk catches up before it answers": _answer_from_an_old_disk,
+    "radio: a cut-off robot hears nothing": _hear_when_cut_off,
+    "radio: no link passes 100 kbps": lambda x: _add(
+        _at_rest(x, "status")["links"]["neighbours"][0], "bytes_received", 10**6
+    ),
+    "api: a settled map is the snapshot's": lambda x: _move(_at_rest(x, "map")["landmarks"][0], 0.001),
     "5 a running robot answers": lambda x: _last(x, "get", "pulse").update(status=500),
     "5 its own measurements are in use": lambda x: _add(_evidence(x)["included"]["1"][0], 0, 1),
     "5 it answers from all it has held": lambda x: _evidence(x)["included"].pop("3"),

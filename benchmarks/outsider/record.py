@@ -41,7 +41,7 @@ class Record:
         self.dimension = self.tags.shape[1]
         self._poses = {int(x): rotations.pose_of(values) for x, values in truth["poses"].items()}
         self.logs = {x: [m for each in self.of("made", x) for m in each["measurements"]] for x in self.robots}
-        self.keyframed = truth.get("keyframed", [])
+        self.keyframed, self._steady = truth.get("keyframed", []), truth.get("steady", [])
         self.indirect = {*self.keyframed, self.bridged}  # Their clients number and change what they post.
         for robot in self.keyframed:
             false = {seq for x, seq in self.false if x == robot}
@@ -104,9 +104,21 @@ class Record:
         spans = self.spans(call["robot"], "kill", "restart", "pause")
         return any(fault["asked"] <= call["at"] and call["asked"] <= end["at"] for fault, end in spans)
 
-    def is_cut_off(self, call):
+    def cut_off_since(self, call):
+        """Or None, unless the robot was isolated for the whole call."""
         spans = self.spans(call["robot"], "isolate")
-        return any(fault["at"] <= call["asked"] and call["at"] <= end["asked"] for fault, end in spans)
+        return next(
+            (x["at"] for x, end in spans if x["at"] <= call["asked"] and call["at"] <= end["asked"]), None
+        )
+
+    def had_company(self, robot, since, until):
+        """Whether a neighbour on a steady link was sound throughout, and for ten seconds before."""
+        return any(
+            not any(x["asked"] <= until and since - 10 <= end["at"] for x, end in self.spans(peer, *ENDED_BY))
+            for pair in self._steady
+            if robot in pair
+            for peer in {*pair} - {robot}
+        )
 
     def acknowledged(self, robot, call):
         """The last seq that the robot had acknowledged before the call, and whose disk it has still."""

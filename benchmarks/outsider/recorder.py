@@ -12,7 +12,7 @@ import shutil
 import subprocess
 import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import suppress
 
 import aiohttp
@@ -195,6 +195,7 @@ class Recorder:
                 await self._call(robot, f"joint?landmarks={tag}&poses=now", **fields)
             await self._call(robot, "snapshot", **fields)
             if "rest" in fields:
+                await self._call(robot, "map", **fields)
                 await self._call(robot, "robots", **fields)
                 await self._call(robot, f"poses?robot={robot ^ 1}&from=0&to=40&step=20", **fields)
             await self._call(robot, "status", **fields)
@@ -210,6 +211,7 @@ class Recorder:
                 await self._probe(robot)
             await self._order("resume" if fault == "pause" else "heal", robot)
         else:
+            held = await self._call(robot, "pulse")
             await self._order("kill", robot)
             await asyncio.sleep(down_s / 2)
             if fault == "wipe":
@@ -222,7 +224,15 @@ class Recorder:
                 shutil.copytree(disk, backup)
                 self._backups.add(robot)
             await self._order("restart", robot)
+            if held and held["measurements"] and fault != "kill":
+                self._clients.create_task(self._ask_first(robot, held["measurements"]))
         self._troubled.remove(robot)
+
+    async def _ask_first(self, robot, held):
+        """For the first map after a lost disk, which had so many measurements."""
+        restarts = self._restarts[robot]
+        while restarts == self._restarts[robot] and not await self._call(robot, "snapshot", held=held):
+            await asyncio.sleep(POST_GAP_S)
 
     async def _trouble(self, seconds):
         """The busy robots and the bridge's are struck more often. Every fault is undone when it returns."""
@@ -300,6 +310,8 @@ class Recorder:
         (links.parent / "links.jsonl").write_text("".join(json.dumps(x) + "\n" for x in events))
         poses = {x: rotations.values_of(*each).tolist() for x, each in self._shift.poses.items()}
         about = {"robots": len(self._robots), "bridged": self._bridged, "false": self._shift.false}
+        changes = Counter((x["a"], x["b"]) for x in events)
+        about["steady"] = [pair for pair, count in changes.items() if count == 1]
         about["keyframed"] = [x for x in self._shift.logs if self._mine.has_keyframes(x)]
         self._note("truth", tags=self._mine.tags.tolist(), poses=poses, **about)
 
