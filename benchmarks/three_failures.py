@@ -18,7 +18,9 @@ FAILURES = {
         "flapping", {"robots": 6, "mine.length_m": 450, **SLOW}, cut_off=False
     ),
     "10,000 closures a minute": Sweep(
-        "dense-closures", {"duration_s": 12, "rates.in_pairs": True}, cut_off=False
+        "dense-closures",
+        {"duration_s": 12, "mine.length_m": 40, "rates.closures_per_min": 950},
+        cut_off=False,
     ),
     "A robot is back after 5 minutes": Sweep("rejoin", {"robots": 4, **SLOW}, cut_off=False),
 }

@@ -9,7 +9,7 @@ from driftmap.model.measurements import Closure
 
 
 def shift_of(robots, per_min, duration_s=30, seed=0, **more):
-    settings = {"duration_s": duration_s, "rates.closures_per_min": per_min, **more}
+    settings = {"duration_s": duration_s, "mine.length_m": 400, "rates.closures_per_min": per_min, **more}
     return open_source("dense-closures", robots=robots, seed=seed, overrides=settings)
 
 
@@ -26,6 +26,12 @@ def test_robots_that_would_not_meet_drive_in_pairs(robots, seed, more, residuals
     assert len(closures) == pytest.approx(1667 * robots, rel=0.15)
     apart_m = [np.linalg.norm(m.value[:2]) for _, m in closures]
     assert max(apart_m) < 4 and residuals_at_truth(shift)[Closure][0].std() == pytest.approx(1, abs=0.05)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_scenario_ties_many_pairs_of_robots(seed):
+    closures = closures_of(open_source("dense-closures", seed=seed))
+    assert len(closures) > 4500 and len({frozenset((robot, m.peer)) for robot, m in closures}) >= 24
 
 
 def test_a_lone_robot_cannot_make_them():
