@@ -41,7 +41,7 @@ At 55e75bc9, with seed 2: 2D on seven cores and 3D on thirteen, at once. **No an
 | p99 of a post, and of `/v1/pose` | 0.3 s, 9 s | 0.1 s, 16 s |
 
 **The 71 s are not for lack of cores alone.** Slow probes had put off the fleet's stop, so all 40 robots started again just as the drive ended, and no fault followed that.
-The backlog then took about 20 s of full cores. For the next 20 s the cores were half idle while the last evidence spread, and the final solves took 25 s more. I didn't find what the idle part waits for.
+The backlog then took about 20 s of full cores. For the next 20 s the cores were half idle while the last evidence spread, and the final solves took 25 s more. [A later review](#a-review-by-a-second-outsider) found what the idle part waits for.
 
 ## The counts at the freeze
 
@@ -110,7 +110,39 @@ These ran on the engine of f16852ca, or within a few commits before it.
 | The programs in 0.6.0's manual, with its examples | All ran, on other ports. The blocks that install the project, run its tests or call `evo` were left out |
 | The demo outside the checkout, from a wheel and from a `git+file` URL | Both exit with 0, in 163 and 140 s with their compilation |
 
+## A review by a second outsider
+
+Another model, which also wrote none of the engine, set these checks beside the brief and the manual. Six promises had no check, and each now has one, with a planted fault.
+
+| promise | check | on the records of 55e75bc9: 2D, 3D |
+| --- | --- | --- |
+| A robot with an empty or old disk catches up before it answers | Its first map has as many measurements as it had when it was killed, less its own and the closures to it. A neighbour on a steady link must have been sound | new calls |
+| A cut-off robot states the age of its news | Only snapshots' ages were judged. Now no answer of any kind is younger than the cut | 273 and 232, none wrong |
+| Robots talk only by radio | A cut-off robot has nothing that was posted after the cut | 525 and 539, none wrong |
+| Links carry 100 kbps | No neighbour's bytes between two statuses pass that | 1,360 and 1,212; at most 76% of it |
+| Error bars hold in a local frame | The truth, seen from that frame's origin, is within 6 sigma | 534 and 774, none wrong |
+| Supervisors ask for the map | A settled `/v1/map` is the snapshot's | new calls |
+
+With 16 robots in 2D (seed 5), no check failed, and all 42 planted faults were found. Two things were changed after seeing results:
+
+- Local frames are left out of the floor of 85% on coverage. They held 90% and 98%, but come from a dozen robots for some seconds each.
+- The first check at first asked nothing of the neighbours, and failed once among 8 robots. That robot's one neighbour was isolated, and its other links were across the split, so it was right to answer from its old disk.
+
+**The rest of 71 s waited for the links.** Seconds count from the last post. The pulses give the first three columns, and the statuses and one robot's archive the rest.
+
+| seconds | cores busy | least and most measurements held, of 150,602 | what went on |
+| --- | --- | --- | --- |
+| 0 to 27 | 97% | 73,815 to 150,348 | the backlog of the stop, and solves for queries |
+| 27 to 39 | 60% | 139,866 to all | the last evidence spread |
+| 39 to 47 | 30% | all | every belief still changed several times a second, as records came that add no measurement |
+| 47 to 71 | 90% | all | one solve on each robot, of about 7 s of CPU |
+
+After the restart each robot took in 880 kB of new records and 5 kB of sums. The busiest links carried 450 to 530 kB, which takes 45 to 50 s. Pins' conditionals are 77% of the archive's bytes: 3,396 of 300 bytes each.
+Nearly all of the 1,792 closures were promoted, 95% of them as too strong, at about 650 bytes each. So no timer is at fault. It is the cost of [promotion](promotion.md) in 3D, among tags that are 6 m apart.
+
 ## What it doesn't check
 
-It doesn't judge estimates in local frames, `protection_m`, clearance, moved tags, false priors, sensors that are out of calibration, renamed drives or real power losses. The audit and the fault search do, but for the last, which has [its own entry](real-power-losses.md).
+Of the brief's three failures, its links flap as often, but it has only 700 closures a minute, and its longest split is two minutes. The scenarios `dense-closures` and `rejoin` have the other two, under the audit. One run can't show a coverage of 95%, which `sweep` measures.
+
+It doesn't set local frames beside the batch, and doesn't judge `protection_m`, clearance, moved tags, false priors, sensors that are out of calibration, renamed drives or real power losses. The audit and the fault search do, but for the last, which has [its own entry](real-power-losses.md).
 Its noise is Gaussian and as stated. Only some of each snapshot's covariances are set beside the batch's, though all its means are.

@@ -63,7 +63,8 @@ Where its own solves leave a landmark or a frame in two places or on an arc, a l
 - a rejected prior or survey, if as many are rejected there as used, or if it would fit about as well in place of one that is used;
 - the error of odometry that no tag spans, if a step of it is rejected, a loop shows that error, or a slip of it would mend a rejected prior or survey;
 - a rejected prior, for the poses before that robot's first sighting;
-- a step that is unlike its neighbours, for the poses after that robot's last sighting.
+- a step that is unlike its neighbours, for the poses after that robot's last sighting;
+- the rejected rotations of a frame's only surveyed tag, if they are over a quarter of its looks.
 
 A true prior or survey may be rejected only if it misfits the map, within a false one's protection level, and only if no more true ones are lost than there are false ones. False steps that no tag spans count as one false survey there.
 In a streamed audit, an answer that keeps anything false may miss the truth in one place in a hundred.
