@@ -64,7 +64,7 @@ The fleet was split at the end of 478 of the 480 minutes. The shift took 98 minu
 | 1 | Held: 824,697,885 acknowledged measurements read back unchanged |
 | 2 | Held: 400 beliefs after a replay, and 50 after a restart |
 | 3 | **Unchecked.** 482 of 14.5 million covariances were under the audit's upper bound on the batch's, by at most 0.05% in sigma, and its 300 s did not prove them. The median ratio was 1.050, and 96.9% of the ellipses held the truth |
-| 4 | **Broken: 39.8 s.** The worst error was then 3.99 mm. Half of the robots had given a settled answer by 34.1 s, and 90% by 34.9. The tightest cut was busy for 22.7 s, where what differed needs 4.7 |
+| 4 | **Broken: 39.8 s.** The worst error was then 3.99 mm. Half of the robots had given a settled answer by 31.6 s, and 90% by 32.9. The tightest cut was busy for 22.7 s, where what differed needs 4.7 |
 | 5 | Held |
 
 All 143,271 false measurements were rejected, and 8 of 594 million true ones.

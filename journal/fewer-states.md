@@ -62,7 +62,7 @@ By a replay of the second run, the tightest cut carries 102 kB, or 8.2 s. Increm
 
 - Of 102 conditionals after the first run's stop, 88 were old ones under new forces. One is already kept unless it moves by 1/256 of a sigma, and a prior's lever leaves no room to loosen that.
 - Only four closures were promoted after the stop, so the ends of paths are no longer a cause.
-- `Done` could leave once a robot's terms are addressed, about a second sooner. Sums now arrive later than states, so it would gain nothing yet.
+- `Done` could leave once a robot's terms are addressed, about a second sooner. Sums now arrive later than states, so it would gain nothing at a plain stop. [In a heal it does](last-word.md).
 - A latecomer that has met its peers before is done long before its download ends: at 2.5 s of 19.7, in a virtual run with slow links. One that has never met them reads their letters only once it is in sync.
 
 **Tests.** `test_old_boundaries.py`, `test_rounds_at_rest.py`, `test_traffic.py` and `test_large_fleets_states.py`, in `tests/engines/clustered/fleet`.
