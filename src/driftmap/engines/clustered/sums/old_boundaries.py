@@ -42,8 +42,11 @@ class OldBoundary:
 
 def earlier_boundaries(whole: SumNews) -> Iterator[OldBoundary]:
     """At the versions between that sum's bodies, the newest first."""
-    held, versions = HeldSum(whole.sum), []
-    for body in whole.bodies[:-1]:
+    if len(whole.bodies) < 2:
+        return
+    held = HeldSum.of(whole.sum, 0, whole.bodies[:1])  # That one may be a shift long.
+    versions = [held.as_it_is()] if held.sizes[BOUNDARY] else []
+    for body in whole.bodies[1:-1]:
         if held.add(0, [body], are_all=False).ranges[BOUNDARY]:
             versions.append(held.as_it_is())
     yield from map(OldBoundary.of, reversed(versions))

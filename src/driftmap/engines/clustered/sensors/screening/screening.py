@@ -81,9 +81,9 @@ def leaps(chain: Chain) -> Bools:
 
 def _leaps(chain: Chain) -> Bools:
     dim, count = chain.group.dim, len(chain.steps)
-    if count <= _LEAP_STEPS:
-        return np.zeros(count, dtype=np.bool_)
     moves, at = chain.steps.values[:, :dim], np.arange(count)[:, None]
+    if count <= _LEAP_STEPS or np.linalg.norm(np.ptp(moves, axis=0)) < _LEAST_LEAP_M:
+        return np.zeros(count, dtype=np.bool_)
     around = np.clip(at - _LEAP_STEPS // 2, 0, count - 1 - _LEAP_STEPS) + np.arange(_LEAP_STEPS)
     others = moves[around + (around >= at)]
     # One of those may be a leap too.
