@@ -29,6 +29,8 @@ from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.folders.claim import Claim, Findings, Summons
 from driftmap.fleet.folders.inputs import has_fed
 from driftmap.fleet.folders.manifest import Manifest, finished_run, kept_source, require_auditable
+from driftmap.fleet.folders.pooling import pool_shifts
+from driftmap.fleet.folders.shifts import Earlier
 from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.machine import Assignment, Machine
 from driftmap.fleet.local.muster import Muster
@@ -185,8 +187,11 @@ def _assembled(
                 muster = Muster(summons, plan.engine, nursery, progress, relays)
                 return Findings(_until_stopped(muster.run(), muster.crew), muster.differing)
 
+        def join(layout: Layout, own: Earlier) -> Earlier:
+            return asyncio.run(pool_shifts(plan, layout, site.index, fleet_key, own, progress))
+
         folder = RunFolder(site.out)
-        claim = Claim(folder, plan, site.index, site.overwrite, gather, folder_lock, site.to_finish)
+        claim = Claim(folder, plan, site.index, site.overwrite, gather, folder_lock, site.to_finish, join)
         for note in getattr(claim.source, "notes", ()):
             progress.say(note)
         job = Assignment(

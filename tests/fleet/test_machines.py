@@ -3,16 +3,21 @@
 import json
 import os
 import re
+import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from driftmap import InputError, RunningFleet
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.report import exit_code
+from driftmap.fleet.folders.pooling import joined
+from driftmap.fleet.folders.shifts import Earlier
 from driftmap.formats import open_source
 from driftmap.virtual import VirtualFleet
 from driftmap.virtual.questions import ask_all
+from tests.fleet.days import drive, record
 from tests.fleet.support import (
     KEY,
     audit_as_if_large,
@@ -155,3 +160,35 @@ def test_a_fleet_that_is_stopped_as_it_settles_is_not_timed_from_its_return(mach
     assert (
         sorted(stop["machine"] for stop in report["stops"]) == [0, 1, 2] and report["stops"][0]["in_settling"]
     )
+
+
+def test_shifts_follow_each_other_and_a_wiped_robot_is_fed_its_earlier_one(machines, tmp_path):
+    def shift(day, *options, robots=range(3)):
+        logs = record(tmp_path / f"day-{day}", {r: drive(10 * day + r, steps=20) for r in robots})
+        options = "--hosts", ",".join(machines.hosts), "--settle", 2, "--speed", 2, *options
+        started = [start("run", logs, "--index", index, *options, key=KEY) for index in range(3)]
+        return list(map(finish, started))
+
+    folders = tmp_path / "{index}"
+    shift(1, "--out", folders, "--engine", "loopy")
+    before = [(tmp_path / str(index) / "run.json").read_bytes() for index in range(3)]
+
+    outputs = [output for _, output in shift(2, "--from", folders, "--patience", 5, robots=(0, 1, 7))]
+
+    assert "was not ready" in outputs[0] and "robot 2 has its disk" in outputs[2]
+    assert before == [(tmp_path / str(index) / "run.json").read_bytes() for index in range(3)]
+
+    shutil.rmtree(tmp_path / "1" / "robots" / "1")
+    shift(3, "--from", folders)
+
+    report = read_json(tmp_path / "0" / "report.json")
+    assert report["measurements"] == 3 * (2 * 61 + 1) and report["failures"] == []
+    assert verdicts(tmp_path / "0")[1] and report["accuracy"]["compared"] == 3
+    assert report["batches"][0]["measurements"] > 3 * 61
+
+
+def test_folders_of_two_fleets_are_not_joined():
+    one = Earlier(1, {}, 0.0, 0.0, None, [], None, machines={0: "a", 1: "b"})
+    assert joined([one, replace(one, machines={1: "b"}, end_t=5.0)]) == replace(one, end_t=5.0)
+    with pytest.raises(InputError, match="different fleets"):
+        joined([one, replace(one, machines={0: "c", 1: "d"})])

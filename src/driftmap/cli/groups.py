@@ -70,13 +70,14 @@ class Machines:
 
         if (out := out or after) is None:
             raise InputError("give --out DIR, the folder for the robots' disks and the results")
+        hosts, index, base_port = options.placement_from(self.hosts, self.index, self.base_port)
+        out, after = options.folder_from(out, index), after and options.folder_from(after, index)
         rest["after"] = after and str(after.resolve())
         if after and replay.engine is None:
             replay = replace(replay, engine=engine_in(after) or engine_in(out))
-        hosts, index, base_port = options.placement_from(self.hosts, self.index, self.base_port)
         plan = replay.plan(hosts=hosts, base_port=base_port, patience_s=self.patience, **rest)
         key = options.fleet_key_from(self.key_file)
-        return plan, Site(options.folder_from(out, index), index, key, overwrite)
+        return plan, Site(out, index, key, overwrite)
 
 
 def with_groups_spelt_out(command: Callable[..., None]) -> Callable[..., None]:

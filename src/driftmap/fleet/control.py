@@ -14,6 +14,8 @@ from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, Addition, Fault, Finish, Outcome, named, request_fault, require_down
 from driftmap.fleet.folder import FLEET_HEADER, FleetFile
 from driftmap.fleet.folders.manifest import Manifest, require_auditable
+from driftmap.fleet.folders.pooling import route_for
+from driftmap.fleet.folders.shifts import FurtherShift
 from driftmap.fleet.local.joining import Joining
 from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.orders import ForbiddenError, Orders
@@ -54,6 +56,8 @@ class Control:
                 web.post("/v1/dismiss", self._dismiss),
             ]
         )
+        if isinstance(machine.job.source, FurtherShift):
+            self.app.add_routes([route_for(machine.job.plan, machine.job.source.earlier)])
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:

@@ -32,10 +32,10 @@ RECEIPT_BYTES = 20
 RESULTS = (
     *("report.json", "report.html", "map.g2o", "truth.json", "answers", "poses", "samples"),
     *("records.msgpack", "used-seqs.json", "seen-seqs.json", "input", "earlier", "earlier.msgpack"),
-    *("timeline.csv", "scores.json", "logbook.msgpack", "run.json"),
+    *("timeline.csv", "scores.json", "logbook.msgpack", "receipts", "run.json"),
 )
 # What a run writes, and so all that `--overwrite` deletes.
-ENTRIES = ("fleet.json", "robots", "logs", "receipts", "earlier.partial", "shifts", *RESULTS)
+ENTRIES = ("fleet.json", "robots", "logs", "earlier.partial", "shifts", *RESULTS)
 
 
 def _is_receipt(path: Path) -> bool:

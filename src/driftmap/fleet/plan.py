@@ -21,7 +21,7 @@ SMALL_ROBOTS, SMALL_ROBOT_S = 30, 600  # The second is robots times seconds.
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
-    """All that is needed to repeat a run. It is the same on every machine of a fleet."""
+    """All that is needed to repeat a run. But for `after`, it is the same on every machine of a fleet."""
 
     input: str | None = None  # None: robots that wait for a client's measurements, all linked.
     after: str | None = None  # The folder of the shift that this one goes on from.
@@ -58,8 +58,6 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             raise InputError("give an INPUT to replay, or --robots N for robots that wait for a client")
         if self.input is None and self.overrides:
             raise InputError("--set changes a scenario, but no INPUT was given")
-        if self.after is not None and len(self.hosts) > 1:
-            raise InputError("--from works on one machine only")
         if len(set(self.hosts)) < len(self.hosts):
             raise InputError("a host is listed twice; each machine is named once")
 
@@ -85,6 +83,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     def fingerprint(self) -> str:
         return hashlib.sha256(msgspec.json.encode(self, order="sorted")).hexdigest()[:16]
 
+    @property
+    def fleet_fingerprint(self) -> str:
+        """Each machine goes on from a folder of its own."""
+        return msgspec.structs.replace(self, after=self.after and "its own").fingerprint
+
 
 class Layout:
     """Robots in equal runs over the machines, and each machine's robots over its relays and feeders.
@@ -107,6 +110,10 @@ class Layout:
         """It comes last on that machine, so that the others keep their ports."""
         self.robots_on[index].append(robot)
         self.machine_of[robot] = index
+
+    def is_on(self, robot: int, index: int) -> bool:
+        """One that has retired did so in a fleet of one machine."""
+        return self.machine_of.get(robot, index) == index
 
     def shards_on(self, index: int) -> list[list[int]]:
         own = self.robots_on[index]

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import socket
 from collections.abc import Iterator
+from itertools import islice
 
 import msgspec
 from aiohttp import web
@@ -15,6 +16,7 @@ from driftmap.audit.report import exit_code
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import LocalDesks, Parcel
 from driftmap.fleet.errors import FleetError
+from driftmap.fleet.folders.shifts import earlier_seqs
 from driftmap.fleet.local.machine import Assignment
 from driftmap.fleet.needs import desk_count
 from driftmap.fleet.progress import Progress
@@ -25,21 +27,28 @@ from driftmap.robot.sqlite_disk import read_log
 
 STILL_HERE = b"\0"  # Sent ahead of a slow reply, so that silence means a lost machine.
 _BEAT_S = 1.0
+_BATCH = 1000
 _LARGEST_REQUEST = 1 << 32
 _LEAST_WAIT_S = 300.0  # The leading machine may be slower than this one to stop its robots.
+
+
+def began_elsewhere(job: Assignment, robot: int) -> bool:
+    """Whether its log has earlier shifts, which only another machine holds."""
+    return earlier_seqs(job.source, robot) > 0 and not job.layout.is_on(robot, job.index)
 
 
 def local_desks(job: Assignment, leading: bool) -> LocalDesks:
     def shelf(robot: int, number: int) -> bytes:
         return job.folder.sample(robot, number).read_bytes()
 
+    def log(robot: int) -> Iterator[Measurement]:
+        return iter(()) if began_elsewhere(job, robot) else job.source.measurements(robot)
+
     def stored(robot: int) -> Iterator[Measurement]:
         with contextlib.suppress(DamagedLogError):  # The rest then counts as lost.
             yield from read_log((job.folder.earlier_disk if job.folder.is_shelf else job.folder.disk)(robot))
 
-    return LocalDesks(
-        Desk(job.source.measurements, job.source.truth, shelf, stored), desk_count(job, leading)
-    )
+    return LocalDesks(Desk(log, job.source.truth, shelf, stored), desk_count(job, leading))
 
 
 class Host:
@@ -57,10 +66,11 @@ class Host:
         app = web.Application(middlewares=[guard("", job.fleet_key)], client_max_size=_LARGEST_REQUEST)
         app.add_routes(
             [
-                web.get(f"/v1/audit/{job.plan.fingerprint}", self._attend),
+                web.get(f"/v1/audit/{job.plan.fleet_fingerprint}", self._attend),
                 web.post("/v1/audit/exit-code/{code:[013]}", self._conclude),
                 web.post("/v1/audit/requests", self._exchange),
                 web.get(r"/v1/samples/{robot:\d{1,19}}/{number:\d{1,9}}", self._sample),
+                web.get(r"/v1/earlier-logs/{robot:\d{1,19}}", self._earlier_log),
             ]
         )
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.2)
@@ -108,6 +118,17 @@ class Host:
             while not (await asyncio.wait([work], timeout=_BEAT_S))[0]:
                 await response.write(STILL_HERE)
             await response.write_eof(msgspec.msgpack.encode(work.result()))
+        return response
+
+    async def _earlier_log(self, request: web.Request) -> web.StreamResponse:
+        """A line for each batch."""
+        robot, source, response = int(request.match_info["robot"]), self._job.source, web.StreamResponse()
+        log = islice(source.measurements(robot), earlier_seqs(source, robot))
+        with contextlib.suppress(ConnectionError, DamagedLogError):
+            await response.prepare(request)
+            while batch := list(islice(log, _BATCH)):
+                await response.write(msgspec.json.encode(batch) + b"\n")
+                await asyncio.sleep(0)
         return response
 
     async def _sample(self, request: web.Request) -> web.FileResponse:

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from typing import TypeVar
@@ -10,13 +10,16 @@ from typing import TypeVar
 import msgspec
 
 from driftmap.audit.streamed.desks import LocalDesks, Parcel, dealt
-from driftmap.fleet.auditing.hosting import STILL_HERE
+from driftmap.fleet.auditing.hosting import STILL_HERE, began_elsewhere
 from driftmap.fleet.errors import FleetError
+from driftmap.fleet.folders.shifts import earlier_seqs
 from driftmap.fleet.local.machine import Assignment
+from driftmap.model.measurements import Measurement
 from driftmap.system.tokens import authorization
 
 T = TypeVar("T")
 
+_BATCH = msgspec.json.Decoder(list[Measurement])
 _RETRY_S = 0.3
 _LEAST_PATIENCE_S = 10.0  # A machine has its robots to stop before it answers.
 
@@ -69,6 +72,20 @@ class Hosts:
             return path.read_bytes()
         return self._patiently(index, lambda: self._read(index, f"/v1/samples/{robot}/{number}"))
 
+    def log(self, robot: int) -> Iterator[Measurement]:
+        """All that it was sent; nothing, if its earlier shifts are on a machine that is lost."""
+        job, first = self._job, 0
+        if began_elsewhere(job, robot):
+            if (index := job.layout.machine_of[robot]) not in self._attended:
+                return
+            text = self._patiently(index, lambda: self._read(index, f"/v1/earlier-logs/{robot}"))
+            for batch in map(_BATCH.decode, text.splitlines()):
+                first += len(batch)
+                yield from batch
+            if first < earlier_seqs(job.source, robot):
+                return
+        yield from job.source.measurements(robot, first)
+
     def exchange(self, parcels: Sequence[Parcel]) -> list[bytes]:
         # The leading machine has the most to hold already.
         others = sorted(self._attended) or [self._job.index]
@@ -92,7 +109,7 @@ class Hosts:
 
     def _attend(self, index: int) -> HTTPResponse:
         try:
-            return self._open(index, f"/v1/audit/{self._job.plan.fingerprint}")
+            return self._open(index, f"/v1/audit/{self._job.plan.fleet_fingerprint}")
         except HTTPException:
             self._read(index, "/v1/dismiss", b"{}")  # It may have missed the end of the run.
             raise

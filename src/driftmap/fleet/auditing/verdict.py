@@ -21,12 +21,12 @@ from driftmap.audit.streamed.desks import DeskError, ask
 from driftmap.audit.streamed.requests import ReadingBack
 from driftmap.fleet.auditing.gather import AT_ONCE, Gathered, save_samples
 from driftmap.fleet.auditing.history import LinkHistory
-from driftmap.fleet.auditing.hosting import Host, local_desks
+from driftmap.fleet.auditing.hosting import Host, began_elsewhere, local_desks
 from driftmap.fleet.auditing.hosts import HostLostError, Hosts
 from driftmap.fleet.auditing.routes import legs_of
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RunFolder, write_json
-from driftmap.fleet.folders.shifts import FurtherShift, today
+from driftmap.fleet.folders.shifts import FurtherShift, earlier_seqs, today
 from driftmap.fleet.local.machine import Assignment
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
@@ -122,7 +122,7 @@ def _lead(
             if isinstance(run.truth, Truth):  # In a large run it is made a robot at a time, and not kept.
                 job.folder.truth.write_bytes(msgspec.json.encode(run.truth))
             report = audit(
-                replace(run, notes=[*run.notes, *notes]),
+                replace(run, logs=hosts.log, notes=[*run.notes, *notes]),
                 progress=say,
                 limits=limits,
                 desks=hosts if large else None,
@@ -230,7 +230,8 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         killed=[robot for record in records for robot in (*record.killed, *record.dead)],
         isolations=[Repeat("isolation", answer(a), answer(b)) for r in records for a, b in r.isolations],
         noise_as_stated=not isinstance(today(source), DataSet),
-        unlogged={robot: past.used for robot, past in pasts.items() if past.used > past.measurements},
+        unlogged={robot: past.used for robot, past in pasts.items() if past.used > past.measurements}
+        | _lost_with_machines(job, gathered),
         inherited={robot: past.measurements for robot, past in pasts.items()} | _fed_unseen(source, records),
         queries=[
             Query(answer(x.snapshot), x.call, x.body, x.start, x.end, x.within_m, x.peers)
@@ -256,6 +257,13 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         speed=gathered.records[job.index].speed,
         unwatched_s=gathered.unwatched_s,
     )
+
+
+def _lost_with_machines(job: Assignment, gathered: Gathered) -> dict[int, int]:
+    """The most `seq`s of each log whose earlier shifts are on a machine that is lost."""
+    lost = (robot for index in gathered.absent for robot in job.layout.robots_on[index])
+    firsts = {robot: earlier_seqs(job.source, robot) for robot in lost if began_elsewhere(job, robot)}
+    return {r: first + sum(1 for _ in job.source.measurements(r, first)) for r, first in firsts.items()}
 
 
 def _path_of(shelf: Shelf, records: Iterable[MachineRecord], robot: int) -> Estimates | None:

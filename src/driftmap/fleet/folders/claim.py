@@ -25,8 +25,8 @@ from driftmap.fleet.folders.inputs import (
 )
 from driftmap.fleet.folders.ledger import Entries, least_entries_in
 from driftmap.fleet.folders.manifest import Manifest, RefilledError, RemadeError, kept_source, shifts_before
-from driftmap.fleet.folders.shifts import FurtherShift, Past, earlier_seqs, today
-from driftmap.fleet.folders.succession import Succession
+from driftmap.fleet.folders.shifts import Earlier, FurtherShift, Past, earlier_seqs, today
+from driftmap.fleet.folders.succession import Succession, keep_earlier
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.roll import SEATS
 from driftmap.fleet.roster import claim_of, new_name
@@ -53,6 +53,7 @@ class Summons(NamedTuple):
 
 
 Gather = Callable[[Summons], Findings]  # See `Muster.run`.
+Join = Callable[[Layout, Earlier], Earlier]  # See `pool_shifts`.
 
 
 class Claim:
@@ -67,6 +68,7 @@ class Claim:
         gather: Gather,
         stack: contextlib.ExitStack,
         to_finish: bool = False,
+        join: Join = lambda _, own: own,
     ) -> None:
         """A run that is only `to_finish` goes on from the folder's own copy of its input."""
         self._folder, self._plan, self._index, self._stack = folder, plan, index, stack
@@ -89,7 +91,7 @@ class Claim:
         self.source = resumed or plan.open()
         self.layout = Layout(plan, self.source.robots)
         if plan.after and not self.resumes:
-            self.source = self._follow(RunFolder(Path(plan.after)), gather)
+            self.source = self._follow(RunFolder(Path(plan.after)), gather, join)
             self.layout = Layout(plan, self.source.robots)  # A data set's robots may have other ids now.
 
     def commit(self) -> Manifest:
@@ -111,6 +113,7 @@ class Claim:
         Manifest.create(draft, self._plan, self._index, *save_input(draft, self._plan, day), names, day)
         earlier = self.source.earlier if isinstance(self.source, FurtherShift) else None
         used = {robot: past.used for robot, past in earlier.robots.items()} if earlier else {}
+        used = {robot: count for robot, count in used.items() if self.layout.is_on(robot, self._index)}
         write_json(draft.ledger, Entries(used, tips=self._tips))
         changeover.commit(draft, folder, earlier.shifts if earlier and self._in_place else None)
         return Manifest(folder)
@@ -163,7 +166,8 @@ class Claim:
                 if not (is_same_day(today(given), kept.today) and has_fed(given, folder)):
                     return None
             before = RunFolder(Path(plan.after))
-            if not self._in_place and _has_gone_on(before, kept) and _is_over(folder, kept, before):
+            own = Layout(plan, kept.robots).robots_on[self._index]
+            if not self._in_place and _has_gone_on(before, kept) and _is_over(folder, kept, own, before):
                 raise InputError(
                     f"{plan.after} has measurements that came after {folder.path} began from it. To go on "
                     f"with those, change --out or add --overwrite; to do without, give --from {folder.path}"
@@ -200,7 +204,7 @@ class Claim:
                     "again, leave out --overwrite"
                 )
 
-    def _follow(self, before: RunFolder, gather: Gather) -> FurtherShift:
+    def _follow(self, before: RunFolder, gather: Gather, join: Join) -> FurtherShift:
         """Fills the draft with the disks, once those who retire have handed over, and with their logs."""
         with contextlib.ExitStack() as stack:
             if not self._in_place:
@@ -210,6 +214,10 @@ class Claim:
             last = Manifest(before)
             self._require_same_fleet(last, before)
             earlier = shifts_before(before) if last.plan.after else None
+            entries, is_spread = least_entries_in(before), len(self._plan.hosts) > 1
+            if earlier and is_spread:
+                own = (r for r in earlier.robots if r in entries.used or before.earlier_disk(r).exists())
+                earlier = replace(earlier, robots={robot: earlier.robots[robot] for robot in own})
             renaming = None
             try:
                 source: Source | None = kept_source(before)
@@ -222,34 +230,46 @@ class Claim:
 
             def checked(
                 used: dict[int, int], differing: Collection[int] = ()
-            ) -> tuple[Succession, FurtherShift]:
+            ) -> tuple[Succession, list[int]]:
                 succession = Succession(
                     before, earlier, source, used, last.lead_s, differing, last.about, renaming
                 )
-                shift = FurtherShift(
-                    self.source, succession.earlier, self._folder, self._plan.seed is not None
-                )
-                succession.check(shift)
-                return succession, shift
+                shift = self._shift_after(succession.earlier)
+                staying = Layout(self._plan, shift.robots).robots_on[self._index]
+                if is_spread and (gone := succession.earlier.robots.keys() - {*staying}):
+                    raise InputError(
+                        f"robot {min(gone)} has its disk in {before.path}, and this input would retire it or "
+                        "put it on another machine. On many machines, a further shift keeps the same robots"
+                    )
+                succession.check(shift, staying)
+                return succession, staying
 
-            entries = least_entries_in(before)
-            self._tips, strangers = entries.sure_tips(), entries.strangers(before)
-            succession, shift = checked(entries.used, strangers)
+            self._tips, strangers, spanned = entries.sure_tips(), entries.strangers(before), dict[int, int]()
+            succession, staying = checked(entries.used, strangers)
             succession.keep_logs(draft := self._drafted())
             if not self._in_place:
                 succession.copy_disks(draft)
-            summons = self._summons(succession, before if self._in_place else draft, shift.robots, stack)
-            if summons.retiring or not all(entries.vouch_for(r, before.disk(r)) for r in shift.robots):
+            summons = self._summons(succession, before if self._in_place else draft, staying, stack)
+            if summons.retiring or not all(entries.vouch_for(r, before.disk(r)) for r in staying):
                 spanned, differing = gather(summons)
                 known = {r: past.used for r, past in succession.earlier.robots.items() if r not in differing}
-                beyond = {robot: end for robot, end in spanned.items() if end > known.get(robot, 0)}
+                here = {r: end for r, end in spanned.items() if r in staying or not is_spread}
+                beyond = {robot: end for robot, end in here.items() if end > known.get(robot, 0)}
                 if beyond or differing:
-                    succession, shift = checked(known | beyond, {*strangers, *differing})
+                    succession, staying = checked(known | beyond, {*strangers, *differing})
                     succession.keep_logs(draft)
-                again = self._summons(succession, summons.folder, shift.robots, stack, spanned)
+                again = self._summons(succession, summons.folder, staying, stack, spanned)
                 if again.whole_logs.keys() - (summons.whole_logs.keys() - {*beyond, *differing}):
                     gather(again)
-            return shift
+            whole = succession.earlier
+            if is_spread:
+                whole = join(self.layout, replace(whole, machines=last.machines, spanned=spanned))
+                _require_whole_logs(whole)
+            keep_earlier(draft, whole)
+            return self._shift_after(whole)
+
+    def _shift_after(self, earlier: Earlier) -> FurtherShift:
+        return FurtherShift(self.source, earlier, self._folder, self._plan.seed is not None)
 
     def _summons(
         self,
@@ -268,9 +288,10 @@ class Claim:
         return Summons(folder, staying, retiring, stand_ins, whole_logs)
 
     def _require_same_fleet(self, last: Manifest, before: RunFolder) -> None:
-        if len(last.plan.hosts) > 1:
+        if (len(last.plan.hosts), last.index) != (len(self._plan.hosts), self._index):
             raise InputError(
-                f"--from works on one machine only, and {before.path} is part of a fleet of several"
+                f"{before.path} is the folder of machine {last.index} of {len(last.plan.hosts)}, so a "
+                "further shift needs as many --hosts, and that --index"
             )
         if before.is_shelf:
             raise InputError(f"{before.path} holds a shift's results, and no disks; give the fleet's folder")
@@ -288,14 +309,23 @@ def engine_in(path: Path) -> str | None:
         return None
 
 
+def _require_whole_logs(earlier: Earlier) -> None:
+    """Another machine's robots may hold more of a log than its own machine knows of."""
+    for robot, end in earlier.spanned.items():
+        if end > (used := earlier.robots.get(robot, Past()).used):
+            raise InputError(
+                f"robot {robot} has lost seqs {used} to {end - 1}, which its peers hold. Restore its disk"
+            )
+
+
 def _is_gone(name: str | None) -> bool:
     return name is not None and name not in scenario_names() and not Path(name).exists()
 
 
-def _is_over(folder: RunFolder, shift: FurtherShift, other: RunFolder) -> bool:
+def _is_over(folder: RunFolder, shift: FurtherShift, robots: Sequence[int], other: RunFolder) -> bool:
     """Whether nothing of that shift is left to feed, or the other folder's fleet has followed it."""
     has_rest = False
-    for robot in shift.robots:
+    for robot in robots:
         last = marked_in(folder.disk(robot))
         has_rest |= next(shift.measurements(robot, last + 1), None) is not None
         if last >= earlier_seqs(shift, robot):

@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike
 
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.folders.ledger import entries_in
-from driftmap.fleet.folders.shifts import earlier_seqs, today
+from driftmap.fleet.folders.shifts import FurtherShift, earlier_seqs, today
 from driftmap.fleet.plan import Plan
 from driftmap.formats.bags.files import write_ahead_file
 from driftmap.formats.g2o import truths_beside
@@ -145,6 +145,8 @@ def replaces_a_robot(source: Source, folder: RunFolder, added: Collection[int]) 
 
 def fingerprint_of(source: Source) -> int:
     """Machines that have different copies of an input differ in it. It allows for their rounding."""
+    if isinstance(source, FurtherShift):
+        return fingerprint_of(source.today) ^ zlib.crc32(msgspec.msgpack.encode(source.earlier.robots))
     if isinstance(source, Shift):
         return zlib.crc32(
             _settings_in(source.scenario_json()) + _in_centimetres(np.vstack(source.centre_lines()))

@@ -67,6 +67,9 @@ class Earlier(msgspec.Struct, frozen=True):
     has_frame: bool = False  # Some log has a prior or a survey.
     fed_t: dict[int, tuple[float, float]] = {}  # By shift, from 0: the first and last `t` of its input.
     leads_s: dict[int, dict[int, float]] = {}  # Likewise: see `About`.
+    # On many machines only: the last shift's `Roster`, and how many `seq`s any meeting has found in use.
+    machines: dict[int, str] = {}
+    spanned: dict[int, int] = {}
 
     def true_tags(self) -> dict[int, list[float]]:
         return (self.truth or Truth()).landmarks | self.tags

@@ -9,7 +9,7 @@ import bisect
 import itertools
 import math
 import os
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -49,6 +49,11 @@ def kept_earlier(folder: RunFolder) -> Earlier:
         except (OSError, msgspec.DecodeError) as error:
             causes.append(str(error))
     raise InputError(f"the record of the earlier shifts in {folder.earlier} is lost: {causes[0]}")
+
+
+def keep_earlier(folder: RunFolder, earlier: Earlier) -> None:
+    for path in folder.summaries:
+        path.write_bytes(msgspec.msgpack.encode(earlier))
 
 
 class _Log(NamedTuple):
@@ -228,9 +233,9 @@ class Succession:
             leads_s=before.leads_s | {before.shifts: getattr(day or known, "leads_s", {})},
         )
 
-    def check(self, shift: FurtherShift) -> None:
-        """Raises `InputError` unless that shift can follow."""
-        for robot in filter(self._logs.__contains__, shift.robots):
+    def check(self, shift: FurtherShift, robots: Sequence[int]) -> None:
+        """Raises `InputError` unless that shift can follow, for its `robots` on this machine."""
+        for robot in filter(self._logs.__contains__, robots):
             log, has_news = self._logs[robot], next(shift.today.measurements(robot), None) is not None
             if log.flaw:
                 raise InputError(f"robot {robot} can't work another shift as it is: {log.flaw}")
@@ -251,16 +256,16 @@ class Succession:
                 return whole.thinned(), None
             return whole.thinned(), repeat_in({robot: Likeness(read_log(log.base))}, {robot: whole})
 
-        found = list(in_parallel(likeness, shift.robots, core_count()))
+        found = list(in_parallel(likeness, robots, core_count()))
         old = {robot: log.likeness for robot, log in self._logs.items()}
-        new = {robot: each for robot, (each, _) in zip(shift.robots, found, strict=True)}
+        new = {robot: each for robot, (each, _) in zip(robots, found, strict=True)}
         dimensions = [{each.dimension for each in logs.values()} - {None} for logs in (old, new)]
         if all(dimensions) and dimensions[1] - dimensions[0]:
             raise self._another_mine(shift, "it has another number of dimensions")
         if not is_proved and (how := moved_tags(old.values(), new.values())):
             raise self._another_mine(shift, how)
         repeats = itertools.chain(
-            [repeat_in(old, new)], (own for _, own in found), self._whole_repeats(shift)
+            [repeat_in(old, new)], (own for _, own in found), self._whole_repeats(shift, robots)
         )
         if repeat := next(filter(None, repeats), None):
             robot, seq = repeat
@@ -302,10 +307,10 @@ class Succession:
     def _another_mine(self, shift: FurtherShift, how: str) -> InputError:
         return InputError(f"{shift.name} is in another mine than {self._folder.path}: {how}")
 
-    def _whole_repeats(self, shift: FurtherShift) -> Iterator[tuple[int, int]]:
+    def _whole_repeats(self, shift: FurtherShift, robots: Sequence[int]) -> Iterator[tuple[int, int]]:
         """Made-up logs with no noise have no value of their own, and are known only by their order."""
         short: dict[int, int] = {}
-        for robot in filter(self._logs.__contains__, shift.robots):
+        for robot in filter(self._logs.__contains__, robots):
             log = self._logs[robot]
             for first, end in itertools.pairwise([*log.past.shift_seqs, log.in_base]):
                 held = itertools.islice(read_log(log.base, first), end - first) if first < end else ()
@@ -315,7 +320,7 @@ class Succession:
                 elif shared and not has_more:
                     short[robot] = first
         # However short a day is, nothing is lost by refusing it if that is all it has.
-        news = [r for r in shift.robots if not all(map(_recurs, shift.today.measurements(r)))]
+        news = [r for r in robots if not all(map(_recurs, shift.today.measurements(r)))]
         if short.keys() >= set(news):
             yield from ((robot, short[robot]) for robot in news)
 
@@ -337,8 +342,6 @@ class Succession:
                     ):
                         texts = [msgspec.Raw(msgspec.json.encode(encodable(item))) for item in some]
                         Log(disk).store(some[0].seq, texts, self.earlier.stored_s)
-        for path in to.summaries:
-            path.write_bytes(msgspec.msgpack.encode(self.earlier))
 
 
 def _admissible(shift: FurtherShift, robot: int) -> Iterator[Measurement]:

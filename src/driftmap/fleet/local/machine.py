@@ -75,7 +75,7 @@ class Machine:
         plan, layout = job.plan, job.layout
         self.job, self.progress, self._stack = job, progress, stack
         self.clock, self._datum = nursery.clock, _datum_for(job.source)
-        options = f"{plan.fingerprint} {len(job.source.robots)} {job.source.duration_s}"
+        options = f"{plan.fleet_fingerprint} {len(job.source.robots)} {job.source.duration_s}"
         options += f" {fingerprint_of(job.source)}" if len(plan.hosts) > 1 else ""
         self.roll = Roll(layout, job.index, options, plan.patience_s, self.clock, job.pace)
         may_return = len(job.plan.hosts) > 1 and job.plan.settle_s is not None
@@ -99,7 +99,8 @@ class Machine:
             earlier = job.source.earlier
             for robot, past in earlier.robots.items():
                 held = past.measurements - past.unheld * (robot in job.source.robots)
-                if past.used or robot in job.source.robots:  # A radio that was taken down has left none.
+                # A radio that was taken down has left none.
+                if (past.used or robot in job.source.robots) and layout.is_on(robot, job.index):
                     self.feeding.acknowledged[robot] = held - 1
             # The robots' time of day goes on from where it is, or their ages would fall.
             self.clock.least_lead_s = earlier.lead_s + job.pace.gain_s(0.0)
