@@ -1,6 +1,6 @@
 """What a belief and its whole map cost, on a made-up mine of sums the size of `underfold`.
 
-    python -m benchmarks.belief [--false N]
+    python -m benchmarks.belief [--false N] [--side N]
 
 Times are CPU milliseconds: the median and the least of several tries.
 """
@@ -65,10 +65,11 @@ def main() -> None:
         "--false", type=int, default=0, help="misread sightings, with a wrong survey for every four"
     )
     parser.add_argument("--tries", type=int, default=9)
+    parser.add_argument("--side", type=int, default=11, help="junctions; 11 make 60 km, and 24 make 294")
     options = parser.parse_args()
     tune_memory()  # As a robot does.
     warm_up()
-    mine = Mine.grid(GROUPS[2], 11, 400)
+    mine = Mine.grid(GROUPS[2], options.side, 400)
     claims = {claim.name: claim for claim in claims_of(mine, options.false)}
     sums = [name for name, claim in claims.items() if claim.kind is Kind.SUM]
     graph, changes = (

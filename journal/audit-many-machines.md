@@ -86,6 +86,41 @@ The large shift was not audited again.
 
 A rough bound used to be labelled exact, so a ratio to it was reported as one to the batch. It is now labelled a bound.
 
+## Proving them together
+
+After 8 hours of 400 robots, 1,313 of 14.5 million covariances were under their bound. In 300 s the first step proved 831, and promise 3 was unchecked again.
+
+**A misreading.** The report's least ratio was 0.9995, and I first wrote that the other 482 were under their bound by at most 0.05%. That ratio leaves the doubts out. How far under they were was not recorded, and one bound was 19% over the nearer one.
+The evidence that the robots were not too sure is another: the worst doubts went first, and the closures beside a pose cleared every one that was tried. The run's folders are gone, so the 482 stay unproved.
+
+**Why it was slow.** Each doubt had its own conjugate gradients. Every step was two rounds of calls to some 30 desks, and each desk substituted through its robot's whole factor of 2.3 million entries, for a force that dies out within metres. That took 0.35 s a doubt, with 399 cores waiting.
+
+| option | verdict |
+| --- | --- |
+| Many doubts as right-hand sides of one iteration | It saves only the calls. The leader's own solve remains, a dozen times for each doubt. Not built |
+| Factorise the closures beside the doubts, and take another step | It would add 80,000 poses to a central system of 8,797, and a step takes 55 s. Not built |
+| A bound at each desk, from the two ends' marginals alone | It loses the correlation through the map, which is most of a pose's variance. Not built |
+| **Each pose as a sparse sum of unit noises** | Chosen |
+
+A desk gives the columns of the inverse factor for the poses that are asked for, and stops where they have decayed to 1e-14, as the factor itself does. One call serves 256 doubts.
+The leader forms the joint covariance of a pose and its 100 or so closure rows from those, and conditions on the closures directly. It is the same bound as before, with no iteration's slack.
+The differences between a closure's ends are taken before any product, so a frame that is loose by kilometres costs no digits.
+
+I tried it on the saved answers of 400 robots after 15 minutes, with their poses' sigmas cut by 3.5% to make doubts. It is one run, on five cores.
+
+| step | doubts | time for each |
+| --- | --- | --- |
+| 16 ends on each side | 446 | 7 ms, where it was 350 at hour 8 |
+| 128 ends on each side | 46 | 69 ms |
+| all closures, to 1% | 46 | 300 ms; about 10 s after 4 hours |
+
+For eight of the doubts, the first step's sigma was 1.000004 to 1.0043 times the exact one. The second step cleared none of its 47, since what was left came from distant closures that tighten the map.
+I kept it for runs with over 300,000 closure rows, as insurance against the third: on small worlds it narrowed a bound from 1.13 of the exact sigma to 1.003. After each step, only the answers that had those doubts are compared again.
+
+**The truth for queries** took another 245 s, because the leader made the true paths of all 400 robots for each of two queries, at 0.3 s a robot. Each desk now gives the few poses that the solve has.
+
+**What is left,** by the 8-hour log, should add up to about 360 s. The three steps take 164 s, and reading the logs and answers 43. The first 77 s are probably the leader's: on this machine it takes 44 s to make the shift's 4.9 million link events again, and 10 to go over them.
+
 ## Two figures that could flatter
 
 The **floor** scaled each link's bytes by the whole fleet's share sent until the settle time. With summaries standing

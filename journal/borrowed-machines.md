@@ -63,7 +63,7 @@ The fleet was split at the end of 478 of the 480 minutes. The shift took 98 minu
 | --- | --- |
 | 1 | Held: 824,697,885 acknowledged measurements read back unchanged |
 | 2 | Held: 400 beliefs after a replay, and 50 after a restart |
-| 3 | **Unchecked.** 482 of 14.5 million covariances were under the audit's upper bound on the batch's, by at most 0.05% in sigma, and its 300 s did not prove them. The median ratio was 1.050, and 96.9% of the ellipses held the truth |
+| 3 | **Unchecked.** 482 of 14.5 million covariances were under the audit's upper bound on the batch's, by an amount that was not recorded, and its 300 s proved only 831 others like them. The median ratio was 1.050, and 96.9% of the ellipses held the truth |
 | 4 | **Broken: 39.8 s.** The worst error was then 3.99 mm. Half of the robots had given a settled answer by 31.6 s, and 90% by 32.9. The tightest cut was busy for 22.7 s, where what differed needs 4.7 |
 | 5 | Held |
 
@@ -92,7 +92,7 @@ A minute's p99 of acknowledgements, in the whole fleet, had a median of 156 ms i
 
 **Planners.** In minute 471, in real time, 20 callers asked each of two robots five times a second, for 12 s a call. The medians were 2 to 3 ms. The p99s were 21 and 27 ms for `/v1/pose`, 34 and 44 for `/v1/nearby`, and 54 and 66 for `/v1/relative`. The aim is 20.
 
-**The audit** spent 300 s on those covariances, and 245 s on two queries. For each it made the true poses of all 400 robots anew, on one core. Neither is mended.
+**The audit** spent 300 s on those covariances, and 245 s on two queries. For each it made the true poses of all 400 robots anew, on one core. Both were [mended afterwards](audit-many-machines.md#proving-them-together).
 
 **The cost** was 772 core-hours for this run, and 918 with three starts that were given up.
 
