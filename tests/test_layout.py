@@ -62,14 +62,13 @@ WOVEN_IN = {
     ("closures/closures.py", "identity.migrated_ends"),
     ("closures/closures.py", "recovery.keepers"),
     ("path/path.py", "identity.earlier"),
-    ("path/path.py", "old_releases.unscreened"),
     ("path/planner.py", "recovery.remainder"),
 }
 
 
 def test_rare_cases_stay_out_of_the_ordinary_path():
     engine = PACKAGE / "engines" / "clustered"
-    rare = re.compile(r"driftmap\.engines\.clustered\.((?:identity|recovery|old_releases)(?:\.\w+)?)")
+    rare = re.compile(r"driftmap\.engines\.clustered\.((?:identity|recovery|legacy)(?:\.\w+)?)")
     files = (file for part in ("path", "closures", "sums") for file in (engine / part).rglob("*.py"))
     found = {
         (file.relative_to(engine).as_posix(), module)

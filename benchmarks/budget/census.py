@@ -24,7 +24,7 @@ from driftmap.robot.inline import InlineRobot
 from driftmap.system.shelf import Shelf
 
 _PARTS = re.compile(
-    r"driftmap\.(?:engines\.clustered\.(?!wire|chain)(\w+)\.|(exchange|robot)|.*\.(?:engine|mapper)$)"
+    r"driftmap\.(?:engines\.clustered\.(?!wire|chain)(\w+)\.|(exchange|robot|upgrade)|.*\.(?:engine|mapper)$)"
 )
 _NOT_MEMORY = MemoryDisk, Archive, BytesIO, type, ModuleType, CodeType, BuiltinFunctionType, np.dtype
 

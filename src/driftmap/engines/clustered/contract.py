@@ -1,6 +1,7 @@
 """What the engine's parts hand each other. `path`, `closures` and `sums` meet only through these."""
 
-from collections.abc import Callable, Mapping, Sequence
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import NamedTuple, Protocol
@@ -172,3 +173,11 @@ class Forces(Protocol):
 
     def springs(self, first: int, last: int) -> Springs:
         """Each closure that is felt in that range, if its other end's pose is known."""
+
+
+class Grouped(ABC):
+    """Forces of which some have moved pins by themselves, as an earlier release's did."""
+
+    @abstractmethod
+    def apart(self) -> Iterable[tuple[Forces, tuple[int, ...]]]:
+        """The same forces in groups, each with the pins that its records push."""

@@ -7,6 +7,7 @@ a robot that never returns stay for good.
 
 from collections.abc import Set
 from itertools import groupby
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.wire import retained_records
 from driftmap.engines.clustered.wire.topics import RETAINED_TOPICS, dimension_of_topic
 from driftmap.model.messages import Change, Record
+from driftmap.upgrade.release_0_2.pulls import Pulls
 from driftmap.upgrade.release_0_2.records import PIECE_TOPICS, TOPICS, converted
 
 _NOBODY = -1  # Who floods them, as far as the engine knows.
@@ -23,9 +25,8 @@ _NOBODY = -1  # Who floods them, as far as the engine knows.
 class Inheritance:
     def __init__(self, robot: int, engine: ClusteredEngine) -> None:
         self._robot, self._engine = robot, engine
-        self._retained: dict[
-            Record, Record
-        ] = {}  # By old record, while it is live or its retained record is in use.
+        # By old record, while it is live or its retained record is in use.
+        self._retained: dict[Record, Record] = {}
         self._live: set[Record] = set()
         self._own: set[Record] = set()  # Those that are live, and that it has not withdrawn.
         self._revision = 0  # The highest of its own.
@@ -35,7 +36,8 @@ class Inheritance:
         for old in (record for record in change.added if record.topic in TOPICS):
             self._revision = max(self._revision, old.revision * (old.owner == self._robot))
             if old.topic in PIECE_TOPICS:
-                self._engine.inherit(old.owner, dimension_of_topic(old.topic), old.last)
+                old_until = self._pulls_of(old).new_path.old_until
+                old_until[old.owner] = max(old_until.get(old.owner, -1), old.last)
         removed, added = (
             [x for x in some if x.topic in TOPICS and x.body] for some in (change.removed, change.added)
         )
@@ -49,10 +51,13 @@ class Inheritance:
         """After a step. The archive is to keep the old records whose retained records are in use."""
         if not self._retained:
             return
-        in_use = {old for old, retained in self._retained.items() if self._engine.has_use_for(retained)}
+        in_use = {old for old, x in self._retained.items() if x in self._pulls_of(x).retained.of(x.owner)}
         outbox.records += self._withdrawals(in_use)
         outbox.relics = {*outbox.relics, *in_use}
         self._retained = {old: x for old, x in self._retained.items() if old in self._live or old in in_use}
+
+    def _pulls_of(self, record: Record) -> Pulls:
+        return cast(Pulls, self._engine.old_evidence(dimension_of_topic(record.topic)))
 
     def _as_retained(self, record: Record) -> Record:
         """Releases 0.3 and 0.4 flooded some as retained records themselves."""

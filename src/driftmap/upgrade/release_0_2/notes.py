@@ -6,10 +6,10 @@ from collections.abc import Iterator, Mapping
 import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.old_releases.pulls import NOTE, Load
 from driftmap.engines.clustered.recovery.retained_records import NOTE as RETAINED_NOTE
 from driftmap.engines.clustered.recovery.retained_records import key_of
 from driftmap.engines.clustered.wire import retained_records
+from driftmap.upgrade.release_0_2.pulls import NOTE, Load
 from driftmap.upgrade.release_0_2.records import TOPICS, converted
 
 _KEYS = re.compile(rb"[rv]|k.{4}|[Pl].{8}", re.DOTALL)

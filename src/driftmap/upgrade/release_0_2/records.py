@@ -3,8 +3,7 @@
 import numpy as np
 
 from driftmap.engines.clustered.contract import Cover, Subject
-from driftmap.engines.clustered.old_releases import inherited
-from driftmap.engines.clustered.wire import singles
+from driftmap.engines.clustered.wire import inherited, singles
 from driftmap.engines.clustered.wire.lineage import TAG_BITS
 from driftmap.engines.clustered.wire.singles import Form, Single
 from driftmap.engines.clustered.wire.topics import dimension_of_topic, topic_of

@@ -31,7 +31,7 @@ class _Head(msgspec.Struct, array_like=True):
     recent: list[bytes]  # Only release 0.3 fills it. Its notes have no digests.
     digest_pages: int = 0
     placed: bytes = b""
-    is_screened: bool = False  # See `stragglers.py`.
+    is_screened: bool = False  # See `upgrade/unscreened.py`.
 
 
 class Recalled(NamedTuple):

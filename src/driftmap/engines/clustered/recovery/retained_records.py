@@ -22,7 +22,6 @@ from driftmap.engines.clustered.evidence.raw import (
     items_in,
     named_by,
 )
-from driftmap.engines.clustered.old_releases.new_path import NewPath
 from driftmap.engines.clustered.recovery.segmentations import fullest
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.holdings import Holdings
@@ -70,7 +69,9 @@ class RetainedRecords:
         self._done: dict[int, tuple[int, int]] = {}  # By owner: what it had shared when it was last done.
         self._reviewed: dict[tuple[int, ...], object] = {}  # By owners: what was held at their last review.
         self._reviewed_s: dict[int, float] = {}  # By owner.
-        self.version, self.wake_s, self.new_path = 0, inf, NewPath(holdings, raw)
+        self._pins_given: tuple[frozenset[int], int, frozenset[int]] | None = None
+        self.version, self.wake_s = 0, inf
+        self.new_tags: Callable[[], set[int]] = set  # Those that path has passed since the pulls were made.
         for key in [key for key in notes if key.startswith(NOTE)]:
             if dimension_of_topic((record := retained_records.from_bytes(notes[key])).topic) == group.dim:
                 self._noted.add(record)
@@ -132,11 +133,18 @@ class RetainedRecords:
         """The poses of that robot's that measurements and pulls name."""
         return {pose for owner, pose in named_by(self.items()) if owner == robot}
 
+    def with_pins(self, live: frozenset[int]) -> frozenset[int]:
+        """Those pins of the robot's, and the ones that these name. It is one object while both stay."""
+        if not (given := self._pins_given) or given[0] is not live or given[1] != self.version:
+            more = self.pins_of(self._robot)
+            given = self._pins_given = live, self.version, live if more <= live else live | more
+        return given[2]
+
     def look(self) -> bool:
         """Sets aside the pulls that new path has passed. Returns whether that changes what is retained."""
         held = chain(self._offered.items(), *(records.items() for records in self._kept.values()))
         pulls = self._passed | {record: items for record, items in held if any(map(is_pull, items))}
-        tags, before = self.new_path.tags() if pulls else set(), self.version
+        tags, before = self.new_tags() if pulls else set(), self.version
         for record, items in pulls.items():
             if any(x.table and not tags.isdisjoint(x.table.rows[:, 1].tolist()) for x in items[0].claims):
                 self._passed[record] = items

@@ -14,20 +14,21 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.contract import Cover, Draft, Forces, Springs, Subject, Term
+from driftmap.engines.clustered.contract import Cover, Draft, Forces, Grouped, Springs, Subject, Term
 from driftmap.engines.clustered.evidence.choosing import is_path
-from driftmap.engines.clustered.old_releases import inherited
+from driftmap.engines.clustered.legacy import OldEvidence, Placed, Timed
 from driftmap.engines.clustered.path.path import Path
+from driftmap.engines.clustered.recovery.backlog import Backlog
 from driftmap.engines.clustered.recovery.retained_records import RetainedRecords
+from driftmap.engines.clustered.wire import inherited
 from driftmap.engines.clustered.wire.topics import subject_of
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.measurements import Closure
 from driftmap.model.messages import Record
 from driftmap.model.ranges import numbers_in, within
+from driftmap.upgrade.release_0_2.new_path import NewPath
 
 NOTE = b"forces of pulls"
-
-Timed = tuple[Closure, float]  # With when it was stored.
 
 
 class Load(NamedTuple):
@@ -47,41 +48,41 @@ class _Pull:
 
 
 class Decisions(NamedTuple):
-    terms: list[tuple[int, Term]]  # Each with a seq of the path beside it.
+    terms: list[Placed]
     promoted: list[Timed]
 
 
-class Pulls:
+class Pulls(OldEvidence):
     def __init__(
         self,
         robot: int,
         notes: Mapping[bytes, bytes],
         retained_records: RetainedRecords,
+        new_path: NewPath,
         issued: Callable[[int], Ints],
     ) -> None:
         """`issued` gives the ranges of a robot's seqs that sums and live records cover."""
-        self._robot, self._retained, self._issued, self._version = robot, retained_records, issued, -1
+        self._robot, self.retained, self._issued, self._version = robot, retained_records, issued, -1
+        self.new_path, retained_records.new_tags = new_path, new_path.tags
         loads = msgspec.msgpack.decode(notes[NOTE], type=list[Load]) if NOTE in notes else []
         self._noted = {(load.owner, load.seq): load for load in loads}
         self._pulls: dict[Record, _Pull] = {}  # Those that touch its own poses.
         self._covering: dict[int, Record] = {}  # By own seq off the path.
         self._pins: set[int] = set()
-        self._given: tuple[frozenset[int], int, frozenset[int]] | None = None
         self._withheld: dict[Record, dict[int, Timed]] = {}  # By seq.
         self._replacing: dict[int, Record] = {}  # By seq: the pulls whose closures are being agreed again.
         self._has_spoken = False
         self._decided: dict[Record, Decisions] = {}
 
     def has_news(self) -> bool:
-        """Whether the retained records have changed in a way that the next step must act on."""
-        if self._version == self._retained.version or not self._retained.new_path.old_until:
+        if self._version == self.retained.version or not self.new_path.old_until:
             return False
-        before, self._version = (self._pulls.keys(), self._pins), self._retained.version
-        self._pulls, self._covering, self._pins = {}, {}, self._retained.pins_of(self._robot)
-        for record in self._retained.records():
+        before, self._version = (self._pulls.keys(), self._pins), self.retained.version
+        self._pulls, self._covering, self._pins = {}, {}, self.retained.pins_of(self._robot)
+        for record in self.retained.records():
             is_own, is_single = record.owner == self._robot, subject_of(record.topic) is Subject.SINGLE
             is_inherited = subject_of(record.topic) is Subject.INHERITED
-            for item in self._retained.of(record.owner)[record] if is_single or is_inherited else ():
+            for item in self.retained.of(record.owner)[record] if is_single or is_inherited else ():
                 if is_path(item):
                     continue
                 seqs, rejected = (numbers_in(rows[:, 1:]) for rows in item.account.lists[:2])
@@ -94,14 +95,16 @@ class Pulls:
                     self._pulls[record] = _Pull(seqs, (*pins,), loads)
         return before != (self._pulls.keys(), self._pins)
 
-    def last_seq_of_path(self) -> int:
-        """In the robot's own retained records."""
-        items = (item for items in self._retained.of(self._robot).values() for item in items)
-        return max((item.rows[-1][2] for item in items if item.rows and is_path(item)), default=-1)
+    def seal(self, backlog: Backlog, logged: int) -> None:
+        """So that peers can wait for all that replaces it."""
+        if self._robot in self.new_path.old_until:
+            items = (item for items in self.retained.of(self._robot).values() for item in items)
+            if lasts := [item.rows[-1][2] for item in items if item.rows and is_path(item)]:
+                backlog.seal(max(*lasts, logged))
 
     def word(self, path: Path, backlog: int) -> Iterator[Draft]:
         """Says once where the robot's old path ends, when its log has all of that: see `new_path`."""
-        new_path, robot = self._retained.new_path, self._robot
+        new_path, robot = self.new_path, self._robot
         if robot in new_path.old_until and not self._has_spoken:
             pose = new_path.old_until[robot]
             self._has_spoken = new_path.last_old_seq(robot) < inf
@@ -110,25 +113,15 @@ class Pulls:
                 yield Draft(Subject.INHERITED, 0, max(last, backlog), inherited.write(Cover(), []))
 
     def seqs(self) -> Iterable[int]:
-        """Of the robot's own closures that retained records have."""
         return self._covering.keys()
 
-    def with_pins(self, live: frozenset[int]) -> frozenset[int]:
-        """Those pins, and the ones that retained records name. It is one object while they stay the same."""
-        if not self._given or self._given[0] is not live or self._given[1] != self._retained.version:
-            more = self._retained.pins_of(self._robot)
-            self._given = live, self._retained.version, live if more <= live else live | more
-        return self._given[2]
-
     def withholds(self, closure: Closure, taken_s: float) -> bool:
-        """Whether it takes the closure, to release it later. It may be offered twice."""
         self.has_news()
         if record := self._covering.get(closure.seq):
             self._withheld.setdefault(record, {})[closure.seq] = closure, taken_s
         return record is not None
 
     def release(self, last_seq: int, *back: Container[int]) -> tuple[list[Timed], list[Timed]]:
-        """The closures to agree again, and those that were promoted. `back` are robots that have upgraded."""
         self.has_news()
         to_agree, promoted = list[Timed](), list[Timed]()
         for record, closures in [(record, [*some.values()]) for record, some in self._withheld.items()]:
@@ -140,7 +133,7 @@ class Pulls:
                 self._replacing |= {closure.seq: record for closure, _ in closures}
         return to_agree, promoted
 
-    def whole(self, terms: Iterable[tuple[int, Term]], promoted: Iterable[Timed]) -> Decisions:
+    def whole(self, terms: Iterable[Placed], promoted: Iterable[Timed]) -> Decisions:
         """Holds back a pull's closures until all are decided, and then gives their terms as one."""
         out = Decisions([], [])
         for place, term in terms:
@@ -164,7 +157,6 @@ class Pulls:
         return self._pulls[record].seqs if record in self._pulls else np.empty(0, dtype=np.int64)
 
     def forces_with(self, others: Forces, pushing_pins: bool) -> Forces:
-        """Adds one kind of pull. The kind that pushes pins itself must not shift their conditionals too."""
         return WithPulls(others, partial(self._in_use, pushing_pins)) if self._pulls else others
 
     def _in_use(self, pushing_pins: bool) -> list[_Pull]:
@@ -174,7 +166,7 @@ class Pulls:
         return [pull for pull in pulls if bool(pull.pushed) == pushing_pins]
 
 
-def _as_one(terms: list[tuple[int, Term]]) -> tuple[int, Term]:
+def _as_one(terms: list[Placed]) -> Placed:
     cover = reduce(Cover.joined, (term.cover for _, term in terms))
     messages = tuple(message for _, term in terms for message in term.messages)
     return terms[0][0], Term(cover, messages, np.vstack([term.needs for _, term in terms]))
@@ -195,7 +187,7 @@ class _Unloaded:
 
 
 @dataclass
-class WithPulls:
+class WithPulls(Grouped):
     others: Forces
     pulls: Callable[[], list[_Pull]]
 
@@ -204,7 +196,6 @@ class WithPulls:
         return sorted(load for pull in self.pulls() for load in pull.loads)
 
     def apart(self) -> Iterator[tuple[Forces, tuple[int, ...]]]:
-        """The same forces in groups, each with the pins that its records push by themselves."""
         yield self.others, ()
         for pull in sorted(self.pulls(), key=lambda pull: pull.loads):
             yield WithPulls(_Unloaded(self.others), [pull].copy), pull.pushed

@@ -1,7 +1,8 @@
 """Evidence that an earlier release issued in a shape that this one never does: its claims, stated plainly.
 
 It is a piece of path with the conditional of its last pose, or a *pull*: the η of a run of closures, along
-the axes of the poses that bear it. Such a record is only ever retained. For a live one, see `new_path`.
+the axes of the poses that bear it. Such a record is only ever retained, and flooded as that.
+A live one states nothing: see `upgrade/release_0_2/new_path.py`.
 """
 
 from collections.abc import Sequence

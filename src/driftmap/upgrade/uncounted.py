@@ -6,30 +6,38 @@ tell which peers' closures named it, so it is unsure until it has met them all.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Iterable, Mapping, Set
 
 import msgspec
 import numpy as np
 
 from driftmap.engines.clustered.contract import Draft, Standing, Subject
+from driftmap.engines.clustered.legacy import Answered, OldCounts
 from driftmap.engines.clustered.wire import bits
+from driftmap.model.messages import Record
 
 _NOTE = b"unmet old peers"
 
 
-class OldPeers:
+class OldPeers(OldCounts):
     """The upgraded robots that one which has lost its notes uncounted has yet to meet."""
 
-    def __init__(self, notes: Mapping[bytes, bytes]) -> None:
-        self._is_listed = _NOTE in notes
+    def __init__(self, robot: int, notes: Mapping[bytes, bytes], believed: Standing) -> None:
+        self._robot, self._believed, self._is_listed = robot, believed, _NOTE in notes
         self.unmet = self._noted = msgspec.json.decode(notes.get(_NOTE, b"[]"), type=frozenset[int])
 
-    def suspect(self, peers: Set[int]) -> None:
-        if not self._is_listed:
-            self.unmet, self._is_listed = frozenset(peers), True
+    def step(self, upgraded: Set[int], said: list[Record], is_lost: bool, ends: Answered) -> Iterable[Draft]:
+        if self._robot not in upgraded or said:
+            self.meet(upgraded)
+            return ()
+        if is_lost and not self._is_listed:
+            self.unmet, self._is_listed = frozenset(upgraded - {self._robot}), True
+        return () if self.unmet else [_draft_of(ends(), self._believed)]
+
+    def lacking(self, said: list[Record], ends: Answered) -> int:
+        return sum(_lacking(record.body, ends()) for record in said)
 
     def meet(self, peers: Set[int]) -> bool:
-        """Returns whether any was unmet."""
         before, self.unmet = self.unmet, self.unmet.difference(peers)
         return before != self.unmet
 
@@ -40,8 +48,7 @@ class OldPeers:
         return {_NOTE: msgspec.json.encode(sorted(self.unmet)) if self.unmet else None}
 
 
-def draft_of(answered: Set[tuple[int, int]], believed: Standing) -> Draft:
-    """From the owner and seq of each closure whose end it has."""
+def _draft_of(answered: Set[tuple[int, int]], believed: Standing) -> Draft:
     seqs = defaultdict[int, list[int]](list)
     for owner, seq in sorted(answered):
         seqs[owner].append(seq)
@@ -50,8 +57,7 @@ def draft_of(answered: Set[tuple[int, int]], believed: Standing) -> Draft:
     return Draft(Subject.UNCOUNTED, 0, 0, bits.pack(*rows.reshape(-1, 3).T.tolist()))
 
 
-def lacking(body: bytes, answered: Set[tuple[int, int]]) -> int:
-    """How many of the closures that it counts have no end now."""
+def _lacking(body: bytes, answered: Set[tuple[int, int]]) -> int:
     owners, seqs = np.array(sorted(answered), dtype=np.int64).reshape(-1, 2).T
     rows = zip(*bits.unpack(body), strict=True)
     return sum(max(int(count - ((owners == x) & (seqs <= last)).sum()), 0) for x, last, count in rows)

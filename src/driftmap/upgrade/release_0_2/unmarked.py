@@ -8,11 +8,11 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from operator import attrgetter
 
+from driftmap.engines.base import Setup
 from driftmap.engines.clustered.contract import Draft, Subject
 from driftmap.engines.clustered.identity.earlier import is_single_of
-from driftmap.engines.clustered.old_releases import inherited
-from driftmap.engines.clustered.path.store import ReadLog
-from driftmap.engines.clustered.wire import retained_records, singles
+from driftmap.engines.clustered.legacy import Legacy
+from driftmap.engines.clustered.wire import inherited, retained_records, singles
 from driftmap.engines.clustered.wire.lineage import TAG_BITS
 from driftmap.engines.clustered.wire.singles import Form
 from driftmap.engines.clustered.wire.topics import RETAINED_TOPICS, dimension_of_topic, subject_of
@@ -24,27 +24,21 @@ from driftmap.model.ranges import numbers_in
 _seq_of = attrgetter("seq")
 
 
-class UnmarkedRecords:
-    def __init__(self, robot: int, read_log: ReadLog) -> None:
-        self._robot, self._read_log = robot, read_log
+class UnmarkedRecords(Legacy):
+    def __init__(self, setup: Setup) -> None:
+        super().__init__(setup)
         self._unchecked: list[tuple[int, int, Record]] = []  # With the first and last seq.
 
-    def __bool__(self) -> bool:
+    @property
+    def has_unchecked(self) -> bool:
         return bool(self._unchecked)
 
     def hear(self, change: Change) -> None:
         """They come as retained records with no author."""
-        flooded, new = (
-            (
-                retained_records.from_bytes(x.body)
-                for x in change.added
-                if x.topic in RETAINED_TOPICS and x.body
-            ),
-            [],
-        )
-        for retained in (
-            x for x in flooded if x.owner == self._robot and x.body and not x.revision % 2**TAG_BITS
-        ):
+        bodies, new = (x.body for x in change.added if x.topic in RETAINED_TOPICS and x.body), []
+        for retained in map(retained_records.from_bytes, bodies):
+            if retained.owner != self._setup.robot or not retained.body or retained.revision % 2**TAG_BITS:
+                continue
             if subject_of(retained.topic) is Subject.SINGLE:
                 new.append((retained.first, retained.last, retained))
             elif subject_of(retained.topic) is Subject.INHERITED:
@@ -54,16 +48,14 @@ class UnmarkedRecords:
         self._unchecked = self._unchecked + new
 
     def differs_by(self, first_new: int, last_seq: int) -> int | None:
-        """Of a log that this release has stored from the one seq to the other. What agrees is forgotten."""
         for first, last, record in self._unchecked:
             first, last = max(first, first_new), min(last, last_seq)
-            if first <= last and (wrong := self._wrong(record, self._read_log(first, last))):
+            if first <= last and (wrong := self._wrong(record, self._setup.read_log(first, last))):
                 return min(wrong)
         self._unchecked = [each for each in self._unchecked if each[1] > last_seq]
         return None
 
     def first_wrong(self, more: Sequence[Measurement]) -> int | None:
-        """The same for measurements that are about to be stored. It may be called from any thread."""
         wrong = []
         for first, last, record in self._unchecked:
             start, stop = bisect_left(more, first, key=_seq_of), bisect_right(more, last, key=_seq_of)

@@ -1,1 +1,0 @@
-"""Evidence that earlier releases issued, and that stays in a fleet for good."""
