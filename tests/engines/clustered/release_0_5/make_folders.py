@@ -22,15 +22,13 @@ def awaits_a_sum(fleet):
     """The listener has had a retired sum, and now the withdrawal of more raw path."""
     mapper = fleet.engine(LISTENER)._mapper
     has_sealed = mapper and any(held.is_sealed for held in mapper._holdings.sums.values())
-    retained_records = mapper.retained_records.items() if has_sealed else []
+    retained_records = mapper.relics.items() if has_sealed else []
     return any(item.size > 20 and not mapper._holdings.meets(item.rows) for item in retained_records)
 
 
 def has_withdrawn_path(fleet):
     mapper = fleet.engine(LISTENER)._mapper
-    return (
-        mapper and any(item.size > 20 for item in mapper.retained_records.items()) and _has_sealed_term(fleet)
-    )
+    return mapper and any(item.size > 20 for item in mapper.relics.items()) and _has_sealed_term(fleet)
 
 
 def _has_sealed_term(fleet):
