@@ -94,9 +94,9 @@ def main() -> None:
 
     folder, warm_up = Path(sys.argv.pop(1)), nursery._warm_up
 
-    def warm_up_traced(engine: str, small: bool) -> None:
+    def warm_up_traced(engine: str) -> None:
         _install(folder)
-        warm_up(engine, small)
+        warm_up(engine)
 
     nursery._warm_up = warm_up_traced
     cli.main()

@@ -178,7 +178,7 @@ def _assembled(
     engine_named(plan.engine)
     _raise_file_limit()
     with contextlib.ExitStack() as stack:
-        nursery = Nursery(plan.engine, plan.is_small())
+        nursery = Nursery(plan.engine)
         stack.callback(nursery.close)
         progress.show("reading the input")
 

@@ -6,9 +6,9 @@ from typer.testing import CliRunner
 
 from driftmap.cli import app
 from driftmap.formats import open_source, write_recording
-from driftmap.keyframes.folding import Folder, own_poses
+from driftmap.keyframes.folding import Folder
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Closure, Odometry, Sighting
+from driftmap.model.measurements import Closure, Odometry, Sighting, own_poses
 from tests.keyframes.drives import SPACE, shift
 
 FAULTY = {"outliers.slips_per_min": 60, "outliers.misread_tags": 0.01, "outliers.closures": 0.2}

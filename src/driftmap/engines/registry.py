@@ -63,15 +63,11 @@ def engine_named(name: str) -> EngineFactory:
     return partial(factory, **_arguments(plain, factory, parameters)) if parameters else factory
 
 
-def warm_up(name: str, small: bool = False) -> None:
-    """Imports the engine and runs its module's `warm_up`, if it has one, so that forked children share it.
-
-    Before a `small` run its `warm_up_small` is preferred, which may leave out what only large ones reach.
-    """
+def warm_up(name: str) -> None:
+    """Imports the engine and runs its module's `warm_up`, if any, so that forked children share it."""
     engine_named(name)
     module = _located(_parsed(name)[0])[0]
-    whole = getattr(module, "warm_up", lambda: None)
-    (getattr(module, "warm_up_small", whole) if small else whole)()
+    getattr(module, "warm_up", lambda: None)()
 
 
 def _parsed(name: str) -> tuple[str, dict[str, str]]:

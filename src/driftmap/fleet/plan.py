@@ -17,7 +17,6 @@ from driftmap.world.grid import Grid
 ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at 70 measurements a second.
 ROBOTS_PER_FAST_SHARD = 20  # Under `--speed max`, if there are several anyway. One shares a channel exactly.
 MAX_SHARDS = 15
-SMALL_ROBOTS, SMALL_ROBOT_S = 30, 600  # The second is robots times seconds.
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,17 +66,6 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         if self.input is None:
             return Waiting(range(self.robots or 0))
         return open_source(self.input, robots=self.robots, seed=self.seed, overrides=self.overrides)
-
-    def is_small(self) -> bool:
-        """Whether the input is known, without opening it, to be a short shift of a few robots."""
-        from driftmap.world import load_scenario, scenario_names
-
-        if self.input is None or self.input not in scenario_names():
-            return False
-        scenario = load_scenario(
-            self.input, self.overrides | ({"robots": self.robots} if self.robots else {})
-        )
-        return scenario.robots <= SMALL_ROBOTS and scenario.robots * scenario.duration_s <= SMALL_ROBOT_S
 
     @property
     def fingerprint(self) -> str:

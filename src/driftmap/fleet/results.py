@@ -29,7 +29,7 @@ from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Odometry, Survey
-from driftmap.model.ranges import without
+from driftmap.model.ranges import size_of, without
 from driftmap.model.source import Source
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.errors import DamagedLogError
@@ -67,7 +67,7 @@ class _Belief:
 
     @property
     def measurements(self) -> int:
-        return sum(int((ranges[:, 1] - ranges[:, 0] + 1).sum()) for ranges in self.evidence.included.values())
+        return sum(map(size_of, self.evidence.included.values()))
 
     def holds_all_of(self, other: "_Belief") -> bool:
         ours = self.evidence.included

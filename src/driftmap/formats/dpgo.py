@@ -1,6 +1,5 @@
 """DPGO's CSV: relative 3D poses between numbered robots, one file a robot."""
 
-import csv
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -10,7 +9,7 @@ import numpy as np
 from driftmap.formats.fields import Fields, quoted
 from driftmap.formats.noise import make_information
 from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, robot_key, unit_pose
-from driftmap.formats.text import error_at, numbered_lines
+from driftmap.formats.text import cells_of, error_at, numbered_lines
 from driftmap.model.errors import InputError
 
 IDS = ("robot_src", "pose_src", "robot_dst", "pose_dst")
@@ -55,7 +54,7 @@ def _rows(path: Path, graph: PoseGraph) -> Iterator[tuple[int, dict[str, str]]]:
     for line, text in numbered_lines(path):
         if IDS[0] in (names := _as_names(text)):
             separator = max(",;\t|", key=text.count)
-            header = [_as_names(cell).strip("#_") for cell in _cells(text, separator, path, line)]
+            header = [_as_names(cell).strip("#_") for cell in cells_of(path, line, [text], separator)]
             if missing := [name for name in IDS + NUMBERS if header.count(name) != 1]:
                 raise error_at(
                     path, line, f"the header needs exactly one column each of {', '.join(missing)}"
@@ -67,7 +66,7 @@ def _rows(path: Path, graph: PoseGraph) -> Iterator[tuple[int, dict[str, str]]]:
                 raise error_at(path, line, f"a header must come first, naming {', '.join(IDS + NUMBERS)}")
             graph.notes.add(f"{path}, line {line}", "text above the header is skipped")
         else:
-            cells = _cells(text, separator, path, line)
+            cells = cells_of(path, line, [text], separator)
             if len(cells) < len(header) - header.count("") or any(cells[len(header) :]):
                 raise error_at(
                     path, line, f"there are {len(cells)} columns, and the header has {len(header)}"
@@ -79,10 +78,3 @@ def _rows(path: Path, graph: PoseGraph) -> Iterator[tuple[int, dict[str, str]]]:
 
 def _as_names(text: str) -> str:
     return re.sub(r"[ -]", "_", text.strip().lower())
-
-
-def _cells(text: str, separator: str, path: Path, line: int) -> list[str]:
-    try:
-        return [cell.strip() for cell in next(csv.reader([text], delimiter=separator, skipinitialspace=True))]
-    except csv.Error as error:
-        raise error_at(path, line, error) from None

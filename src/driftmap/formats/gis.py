@@ -51,7 +51,6 @@ class Projection:
                 )
             grid = Grid(asked)
         self._grid, self._name = grid, asked or (grid.crs if grid else LOCAL_CRS)
-        self.is_local = grid is None
         self.is_identity = grid is None or (grid.is_identity and self._name == grid.crs)
         self._crs = None if grid is None else crs_named(self._name)
         self._way: Way | None = None

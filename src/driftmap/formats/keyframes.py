@@ -7,10 +7,10 @@ from itertools import count, islice
 from msgspec.structs import replace
 
 from driftmap.formats.recording import LINES_PER_WRITE, Recording
-from driftmap.keyframes.folding import REMEMBERED, Folder, needed_poses, own_poses
+from driftmap.keyframes.folding import REMEMBERED, Folder, needed_poses
 from driftmap.keyframes.moving import Move, is_movable, moved
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, dimension_of
+from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, dimension_of, own_poses
 from driftmap.model.source import Truth, truth_about
 from driftmap.robot.admission import check_values
 

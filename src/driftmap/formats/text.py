@@ -1,5 +1,6 @@
 """Text files, gzipped or not, with errors and notes that say where."""
 
+import csv
 import gzip
 import os
 import re
@@ -60,6 +61,14 @@ def numbered_lines(path: Path) -> Iterator[tuple[int, str]]:
         for number, line in enumerate(file, 1):
             if not line.isspace():
                 yield number, line.rstrip("\n")
+
+
+def cells_of(path: Path, line: int, texts: Iterable[str], delimiter: str) -> list[str]:
+    """Of the row that begins with the first of those lines."""
+    try:
+        return [cell.strip() for cell in next(csv.reader(texts, delimiter=delimiter, skipinitialspace=True))]
+    except csv.Error as error:
+        raise error_at(path, line, error) from None
 
 
 def decoded_json(path: Path, shape: type[Item]) -> Item:

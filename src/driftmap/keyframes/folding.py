@@ -9,22 +9,13 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
 from driftmap.keyframes.moving import Leaf, Move, is_movable, moved
-from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, Start, Survey
+from driftmap.model.measurements import Closure, Measurement, Odometry, Start, own_poses
 
 HELD_STEPS, _MOST_HELD = 5, 1000  # How far it looks ahead: in steps, and in measurements.
 REMEMBERED = 4096  # For so many measurements after its step, a leaf can still be named.
 # The multiples of a step's covariance. Those who name its leaf while it is held share four fifths of it, and
 # the rest is kept for two more, such as a late sighting or a peer's closure. If none is on time, for ten.
 _ON_TIME, LATE = 1.25, 10.0
-
-
-def own_poses(m: Measurement, robot: int) -> tuple[int, ...]:
-    """The first is the one that it was made from."""
-    if isinstance(m, Odometry):
-        return m.from_, m.to
-    if isinstance(m, Closure | PeerSighting) and m.peer == robot:
-        return m.pose, m.peer_pose
-    return () if isinstance(m, Survey) else (m.pose,)
 
 
 def needed_poses(m: Measurement, robot: int) -> tuple[int, ...]:

@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from driftmap.keyframes.folding import REMEMBERED, Folder, own_poses
+from driftmap.keyframes.folding import REMEMBERED, Folder
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
     Measurement,
@@ -13,6 +13,7 @@ from driftmap.model.measurements import (
     dimension_of,
     encodable,
     encode_batch,
+    own_poses,
 )
 from driftmap.robot.admission import check_values, split_array
 

@@ -133,6 +133,15 @@ def has_pose(measurement: Measurement) -> bool:
     return isinstance(measurement, PosePrior | Odometry | Closure)
 
 
+def own_poses(m: Measurement, robot: int) -> tuple[int, ...]:
+    """The first is the one that it was made from."""
+    if isinstance(m, Odometry):
+        return m.from_, m.to
+    if isinstance(m, Closure | PeerSighting) and m.peer == robot:
+        return m.pose, m.peer_pose
+    return () if isinstance(m, Survey) else (m.pose,)
+
+
 def dimension_of(measurement: Measurement) -> int | None:
     """2 or 3, going by the length of the value; None for a `Start`, which has no value."""
     if isinstance(measurement, Start):

@@ -24,6 +24,10 @@ class LinkEvent(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     kbps: float = 100.0
     wired: bool = False  # It takes no turn on a shared channel, and the radio's settings don't apply to it.
 
+    @property
+    def pair(self) -> tuple[int, int]:
+        return min(self.a, self.b), max(self.a, self.b)
+
 
 class FaultEvent(msgspec.Struct, frozen=True):
     """Something done to a robot's process or disk at time `t`."""

@@ -18,7 +18,6 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
     MAX_DEPTH,
     MAX_MEASUREMENT_BYTES,
-    Closure,
     Measurement,
     Noisy,
     Odometry,
@@ -32,6 +31,7 @@ from driftmap.model.measurements import (
     dimension_of,
     excess_of,
     has_pose,
+    own_poses,
 )
 
 MAX_ID = 2**63 - 1
@@ -335,7 +335,7 @@ class Admitted:
             )
 
     def _admit_poses(self, measurement: Measurement) -> None:
-        poses = self.own_poses(measurement)
+        poses = own_poses(measurement, self.robot)
         if len(poses) == 2 and poses[0] == poses[1]:
             raise InputError(f"it joins pose {poses[0]} to itself")
         new = [pose for pose in poses if not self._knows(pose)]
@@ -356,15 +356,6 @@ class Admitted:
             else:
                 self._firsts.append(pose)
                 self._lasts.append(pose)
-
-    def own_poses(self, measurement: Measurement) -> tuple[int, ...]:
-        if isinstance(measurement, Odometry):
-            return measurement.from_, measurement.to
-        if isinstance(measurement, Survey):
-            return ()
-        if isinstance(measurement, Closure | PeerSighting) and measurement.peer == self.robot:
-            return measurement.pose, measurement.peer_pose
-        return (measurement.pose,)
 
     def _knows(self, pose: int) -> bool:
         run = bisect_right(self._firsts, pose)

@@ -10,8 +10,7 @@ import numpy as np
 
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Estimates
-from driftmap.model.measurements import Measurement, Odometry, PosePrior, Start
-from driftmap.robot.admission import Admitted
+from driftmap.model.measurements import Measurement, Odometry, PosePrior, Start, own_poses
 from driftmap.robot.log import Log
 
 TIMES_NOTE = b"\xff\xfftimes"
@@ -42,7 +41,7 @@ class PoseTimes:
     """Full pages are notes. The rest is read from the log when it is first needed."""
 
     def __init__(self, robot: int, log: Log, notes: Mapping[bytes, bytes]) -> None:
-        self._log, self._poses_of = log, Admitted(robot).own_poses
+        self._log, self._robot = log, robot
         self._pages = sorted(msgspec.msgpack.decode(note, type=_Page) for note in notes.values())
         self._noted = len(self._pages)
         last = max(self._pages, default=_Page(-1, -1, b"", b""))
@@ -85,7 +84,7 @@ class PoseTimes:
         return {TIMES_NOTE + b"%d" % at: msgspec.msgpack.encode(page) for at, page in new}
 
     def _introduce(self, m: Measurement) -> None:
-        for pose in sorted(self._poses_of(m)):
+        for pose in sorted(own_poses(m, self._robot)):
             if pose > self._newest:
                 self._newest = pose
                 self._poses.append(pose)

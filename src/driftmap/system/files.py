@@ -1,4 +1,4 @@
-"""Locking, syncing and removing files and folders, and scratch files that outlast a full disk."""
+"""Locking, syncing and removing files and folders."""
 
 import errno
 import fcntl
@@ -8,7 +8,6 @@ import shutil
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import BinaryIO
 
 from driftmap.model.errors import InputError
 
@@ -73,27 +72,6 @@ def remove(paths: Iterable[Path]) -> None:
             shutil.rmtree(path)
         else:
             path.unlink(missing_ok=True)
-
-
-class Scratch:
-    """A file that is read and written by position."""
-
-    def __init__(self, file: BinaryIO) -> None:
-        self._buffered = file  # Dropping it would close the file.
-        # Unbuffered, since a buffer that a full disk refused would make every later read fail too.
-        self._file: BinaryIO = getattr(file, "raw", file)
-
-    def read(self, start: int, size: int) -> bytes:
-        self._file.seek(start)
-        return self._file.read(size)
-
-    def try_write(self, start: int, data: bytes | bytearray) -> bool:
-        """Whether the disk took all of it."""
-        try:
-            self._file.seek(start)
-            return self._file.write(data) == len(data)
-        except OSError:
-            return False
 
 
 def require_utf8_name(path: str) -> None:

@@ -43,7 +43,8 @@ def is_stale(renamed, seen):
 
 def test_a_window_is_not_bent_by_a_sum_that_has_a_tag_on_another_wall():
     chain = chain_of(2, drive(2, 100, start_m=10.2))
-    alone, elsewhere = Window.of(chain), Window.of(chain_of(2, drive(2, 100, seed=1, start_m=10.2))).message()
+    alone, other = Window.of(chain), Window.of(chain_of(2, drive(2, 100, seed=1, start_m=10.2)))
+    elsewhere = other.unpinned().settled.last.message()
     surroundings = SimpleNamespace(near=lambda *_: elsewhere)
     assert Window.of(chain, surroundings).near is elsewhere
     elsewhere.points[1] += 5.0

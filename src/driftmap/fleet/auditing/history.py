@@ -42,7 +42,7 @@ class LinkHistory:
             self._scripted[happening.a][happening.b] = self._scripted[happening.b][happening.a] = happening
             affected = [happening]
         for event in affected:
-            pair = _pair(event)
+            pair = event.pair
             if event.up and not self._off.intersection(pair):
                 self.up[pair] = event
                 self.changes.append((at_s, event))
@@ -56,7 +56,7 @@ class LinkHistory:
         total_s: dict[Pair, float] = defaultdict(float)
         since_s: dict[Pair, float] = {}
         for at_s, event in self.changes:
-            pair = _pair(event)
+            pair = event.pair
             if event.up:
                 since_s.setdefault(pair, at_s)
             else:
@@ -64,7 +64,3 @@ class LinkHistory:
         for pair, began_s in since_s.items():
             total_s[pair] += max(end_s - began_s, 0.0)
         return total_s
-
-
-def _pair(event: LinkEvent) -> Pair:
-    return min(event.a, event.b), max(event.a, event.b)

@@ -115,7 +115,7 @@ class Airwaves:
         due: dict[tuple[int, int], LinkEvent] = {}
         now_s = began_s = min(self._clock.now_s, self.end_s)
         for event in (self._day.links(now_s) if isinstance(self._day, Shift) else self._events) or ():
-            if event.t > now_s or (event.t > began_s and _pair(event) in due):
+            if event.t > now_s or (event.t > began_s and event.pair in due):
                 await self._apply([*due.values()])
                 due.clear()
             if event.t > now_s:
@@ -123,7 +123,7 @@ class Airwaves:
                     return
                 await self._clock.sleep_until(now_s + LINK_TICK_S)
                 now_s = min(self._clock.now_s, self.end_s)
-            due[_pair(event)] = event
+            due[event.pair] = event
         await self._apply([*due.values()])
 
     async def reaches(self, t: float) -> bool:
@@ -136,9 +136,9 @@ class Airwaves:
     async def _apply(self, events: list[LinkEvent]) -> None:
         for event in events:
             if event.up:
-                self.links_up[_pair(event)] = event
+                self.links_up[event.pair] = event
             else:
-                self.links_up.pop(_pair(event), None)
+                self.links_up.pop(event.pair, None)
         shares = ([e for e in events if e.a in shard or e.b in shard] for shard in self._shards)
         calls = zip(self.relays, shares, strict=True)
         await asyncio.gather(*(relay.call(Relay.apply, share) for relay, share in calls if share))
@@ -177,7 +177,3 @@ class Airwaves:
             total = await self.total_bytes()
             self.byte_counts.add((self._clock.now_s, total))
             await asyncio.sleep(1.0)
-
-
-def _pair(event: LinkEvent) -> tuple[int, int]:
-    return min(event.a, event.b), max(event.a, event.b)

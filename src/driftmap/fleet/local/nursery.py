@@ -66,10 +66,10 @@ AnyNews = Started | Ready | Paused | Exited
 class Nursery:
     """The parent's handle. Requests and news are lines of JSON on `socket`."""
 
-    def __init__(self, engine: str, small: bool = False) -> None:
+    def __init__(self, engine: str) -> None:
         self.clock = Clock()  # The robots inherit it.
         self.pid, self.socket = fork_with_socket(
-            lambda parent: _Brood(parent, self.clock).serve(engine, small), signal.SIGTERM
+            lambda parent: _Brood(parent, self.clock).serve(engine), signal.SIGTERM
         )
         self._closed = False
 
@@ -89,8 +89,8 @@ class _Brood:
         self._stopping = False
         self._alarm, self._bell = socket.socketpair()
 
-    def serve(self, engine: str, small: bool) -> None:
-        _warm_up(engine, small)
+    def serve(self, engine: str) -> None:
+        _warm_up(engine)
         self._bell.setblocking(False)
         signal.set_wakeup_fd(self._bell.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -170,13 +170,13 @@ class _Brood:
             os.waitpid(pid, 0)
 
 
-def _warm_up(engine: str, small: bool) -> None:
+def _warm_up(engine: str) -> None:
     import encodings.idna  # noqa: F401  The first look-up of an address would import it.
 
     import driftmap.robot.process  # noqa: F401
     from driftmap.engines.registry import warm_up
 
     with contextlib.suppress(InputError):  # The parent looks the engine up too, and says what is wrong.
-        warm_up(engine, small)
+        warm_up(engine)
     gc.collect()
     gc.freeze()

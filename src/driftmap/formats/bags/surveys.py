@@ -1,10 +1,9 @@
 """A table of surveyed tags, as a spreadsheet or a total station saves it."""
 
-import csv
 import math
 import re
 import unicodedata
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,7 +11,7 @@ from msgspec.structs import replace
 from scipy.spatial.transform import Rotation
 
 from driftmap.formats.bags.settings import Note, Settings, number_of
-from driftmap.formats.text import error_at, numbered_lines
+from driftmap.formats.text import cells_of, error_at, numbered_lines
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Survey
 
@@ -134,7 +133,7 @@ def _table_in(path: Path) -> tuple[dict[int, dict[str, str]], dict[str, float], 
     lines = list(numbered_lines(path))
     for at, (line, text) in enumerate(lines):
         for delimiter in ",;\t":
-            titles = _cells(path, line, [text.lstrip("# ")], delimiter)
+            titles = cells_of(path, line, [text.lstrip("# ")], delimiter)
             if {"id", "x", "y"} <= {_column(title)[0] for title in titles}:
                 places, units = _columns(path, line, titles)
                 rows = {}
@@ -161,14 +160,7 @@ def _rows(path: Path, lines: Iterator[tuple[int, str]], delimiter: str) -> Itera
 
     for line, text in lines:
         if not text.startswith("#"):
-            yield line, _cells(path, line, running_on(line, text), delimiter)
-
-
-def _cells(path: Path, line: int, texts: Iterable[str], delimiter: str) -> list[str]:
-    try:
-        return [cell.strip() for cell in next(csv.reader(texts, delimiter=delimiter, skipinitialspace=True))]
-    except csv.Error as error:
-        raise error_at(path, line, error) from None
+            yield line, cells_of(path, line, running_on(line, text), delimiter)
 
 
 def _column(title: str) -> tuple[str, str]:

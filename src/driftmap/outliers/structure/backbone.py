@@ -18,7 +18,7 @@ from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.structure import forest
-from driftmap.outliers.structure.conditionals import Hung, hang
+from driftmap.outliers.structure.conditionals import hang
 from driftmap.outliers.structure.ends import Ends
 from driftmap.outliers.structure.matching import Simplices, coinciding, match
 from driftmap.outliers.structure.placement import Links, along_tree, spaced
@@ -66,9 +66,7 @@ class Backbone:
     untested: Bools  # By given claim: it is in without a test.
     singles: Ints  # The ends of the measurements that are candidates.
     holding: Ints  # The ends that hold landmarks without a test.
-    hung: Hung
     links: Links  # The rigid links of the untested claims.
-    simplices: Simplices
     poses: Floats  # By pose node: each body laid out along a tree of those links.
     spots: list[Spots]
     two_placed: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))  # Landmarks' nodes.
@@ -219,8 +217,7 @@ def build(
 
     clear = held & ends.is_point
     clear[suspects] = False
-    simplices = Simplices.among(ends, clear)
-    matched, one, other = match(ends, simplices)
+    matched, one, other = match(ends, Simplices.among(ends, clear))
     links = Links.of([_links_of(ends, np.union1d(steps, trusted)), matched, hung.links])
     tree = links.where(np.argsort(links.sigma_rad, kind="stable"))
     poses, root = along_tree(problem.group, problem.pose_count, tree.a, tree.b, tree.a_from_b)
@@ -240,7 +237,7 @@ def build(
     untested[ends.void_steps] = False
     untested[claim[trusted]] = untested[claim[leaders]] = True
     singles, holding = np.setdiff1d(singles, leaders, assume_unique=True), np.append(seen, leaders)
-    return Backbone(ends, tracks, judged, untested, singles, holding, hung, links, simplices, poses, spots)
+    return Backbone(ends, tracks, judged, untested, singles, holding, links, poses, spots)
 
 
 def _links_of(ends: Ends, chosen: Ints) -> Links:

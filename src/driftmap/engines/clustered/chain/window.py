@@ -151,10 +151,6 @@ class Window:
             return self
         return Window(self.settled._replace(last=self.settled.fit.eliminated()), near=self.near)
 
-    def message(self) -> Gaussian:
-        """What the window's own measurements say about its landmarks. Sums may hold that already."""
-        return self.unpinned().settled.last.message()
-
     def shape_root(self) -> Floats:
         """A root of the landmarks' covariance, by its own measurements and what is near, with no pins."""
         return self.settled.shape_root([self.near] if self.near else [])[: self.points.size]

@@ -10,7 +10,7 @@ left with nothing but the sum's rounding, and later terms in the sum would lean 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence, Set
 from dataclasses import replace
 from functools import partial
 
@@ -54,7 +54,8 @@ def fullest(
     What an outcast has told of the log that it began on may add to the choice, and never costs it anything.
     """
     items = list(items)
-    choose = partial(_recut, holdings, items, retained_records, pins=pins, owners=owners, exact=exact)
+    among = partial(_fullest, holdings, pins=pins, owners=owners, exact=exact)
+    choose = partial(_recut, among, items, retained_records)
     best = choose(barred)
     if not (inherited := _inherited(holdings, [*items, *retained_records]) - barred):
         return best
@@ -88,22 +89,16 @@ def _inherited(holdings: Holdings, items: Iterable[Item]) -> set[Source]:
 
 
 def _recut(
-    holdings: Holdings,
-    items: list[Item],
-    retained_records: Sequence[Item],
-    barred: Set[Source],
-    pins: Set[PoseKey],
-    owners: Container[int] | None,
-    exact: Set[int],
+    among: Callable[..., Chosen], items: list[Item], retained_records: Sequence[Item], barred: Set[Source]
 ) -> Chosen:
-    best = _fullest(holdings, items, retained_records, barred, pins, owners, exact)
+    best = among(items, retained_records, barred)
     rests, sources = recuts([x for x in (*retained_records, *items) if x not in barred], lacking_pins(best))
     if not rests or not barred.isdisjoint(rests.values()):
         return best
     items, retained_records = (
         [*dict.fromkeys(rests.get(x, x) for x in some)] for some in (items, retained_records)
     )
-    other = _fullest(holdings, items, retained_records, barred, pins, owners, exact)
+    other = among(items, retained_records, barred)
     if not has_better_pins(other, best):
         return best
     return other._replace(lent={*other.lent, *sources})
@@ -145,7 +140,7 @@ def _fullest(
     for owner, rivals, stretch in list(_in_the_way(holdings, best, unused, {*retained_records})):
         more = [*items, *(x for x in spoilt if x.owner == owner and (x in stretch or x.needs))]
         other = chosen(holdings, list(dict.fromkeys(more)), retained_records, barred | rivals, pins, exact)
-        if other.size() > best.size() and _keeps(holdings, best, other, owner):
+        if other.size() > best.size() and _keeps(best, other, owner):
             best, items, barred = other, more, barred | rivals
     while holdings.lifting and (unreplaced := next(_unreplaced(holdings, best, owners), None)):
         source, term = unreplaced
@@ -207,7 +202,7 @@ def _spoilt(holdings: Holdings, barred: Set[Source]) -> Iterator[Item]:
             yield item if side == INNER else replace(item, needs=[*item.needs, *inner.tolist()])
 
 
-def _keeps(holdings: Holdings, before: Chosen, after: Chosen, owner: int) -> bool:
+def _keeps(before: Chosen, after: Chosen, owner: int) -> bool:
     """Whether nothing goes, but for closures that only the one life agreed: gaps in the other's path."""
     if (Counter(before.coverage.sizes) - Counter(after.coverage.sizes)).keys() - {owner}:
         return False

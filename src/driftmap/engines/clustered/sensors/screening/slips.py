@@ -13,7 +13,6 @@ from driftmap.engines.clustered.chain import spots
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Fit
-from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.issued import Issued, among
 from driftmap.engines.clustered.path.store import Store
@@ -26,7 +25,7 @@ from driftmap.engines.clustered.sensors.screening.screening import (
     spanned,
 )
 from driftmap.gaussian.gate import gate
-from driftmap.geometry.group import TINY, times
+from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
 
 _NEIGHBOURS = 3  # Steps on each side, which say what the motion was.
@@ -117,26 +116,6 @@ def is_one_spin(fit: Fit, places: Ints) -> bool:
     driven_m = np.linalg.norm(fit.poses[places + 1, :dim] - fit.poses[places, :dim], axis=1)
     are_alike = (np.ptp(said_m) * steps.roots[places[0], 0, 0]) ** 2 < gate(dim, FALSE_ALARM)
     return bool(are_alike and said_m.sum() > driven_m.sum()) and _is_checked(fit.chain, places)
-
-
-def spin_at(chain: Chain, place: int) -> tuple[float, int]:
-    """By how far the tags say that wheels have spun around that step, and how many steps that takes.
-
-    Both are nil if the step stands out by enough to have done it alone.
-    """
-    moves, is_after = chain.steps.values[:, : chain.group.dim], chain.seen_from > place
-    if not len(tracks := np.intersect1d(chain.tracks[is_after], chain.tracks[~is_after])):
-        return 0.0, 0
-    poses, lengths_m = steered(chain), np.linalg.norm(moves, axis=1) + TINY
-    points = chain.group.to_local(poses[place], chain.sighted(poses, np.arange(len(is_after)))[0])
-    ahead_m = points @ moves[place] / lengths_m[place]
-    spin_m = max(
-        float(np.median(ahead_m[own & is_after]) - np.median(ahead_m[own & ~is_after]))
-        for own in chain.tracks == tracks[:, None]
-    )
-    pace_m = np.median(lengths_m[max(place - _NEIGHBOURS, 0) : place + _NEIGHBOURS + 1])
-    is_spin = spin_m > max(pace_m, 2 * (lengths_m[place] - pace_m))
-    return (spin_m, int(np.ceil(spin_m / pace_m))) if is_spin else (0.0, 0)
 
 
 def can_do_without(chain: Chain, places: Ints) -> bool:
