@@ -2,15 +2,14 @@
 
 import hashlib
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 
 import msgspec
 
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement
-from driftmap.model.source import FaultEvent, LinkEvent, Source
+from driftmap.model.source import EmptySource, Source
 from driftmap.system.files import require_utf8_name
 from driftmap.world.grid import Grid
 
@@ -136,22 +135,10 @@ def _split(robots: list[int], parts: int) -> list[list[int]]:
 
 
 @dataclass(frozen=True)
-class Waiting:
+class Waiting(EmptySource):
     """The input of a fleet that a client feeds."""
 
     robots: Sequence[int]
     name: str = "waiting"
     duration_s: float = 0.0
     grid: Grid | None = None
-
-    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
-        return iter(())
-
-    def links(self) -> Iterator[LinkEvent] | None:
-        return None
-
-    def faults(self) -> Sequence[FaultEvent]:
-        return ()
-
-    def truth(self, robots: Sequence[int] | None = None) -> None:
-        return None

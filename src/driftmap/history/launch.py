@@ -25,8 +25,7 @@ from driftmap.history.schedule import KINDS, schedule_for
 from driftmap.history.trial import Trial
 from driftmap.history.verdict import Verdict, judge
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement
-from driftmap.model.source import FaultEvent, LinkEvent, Source
+from driftmap.model.source import EmptySource, FaultEvent, LinkEvent, Source
 from driftmap.system.clock import Clock, Pace
 from driftmap.system.files import named, remove, strays_in
 
@@ -158,13 +157,10 @@ def _described_at(target: Target) -> FleetFile:
         raise FleetError(f"no fleet answers at {target.where}: {error}") from None
 
 
-class _LinksOnly:
+class _LinksOnly(EmptySource):
     def __init__(self, source: Source) -> None:
         self.name, self.robots, self.duration_s = source.name, source.robots, source.duration_s
         self._source = source
-
-    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
-        return iter(())
 
     def links(self) -> Iterator[LinkEvent] | None:
         return self._source.links()
@@ -172,6 +168,3 @@ class _LinksOnly:
     def faults(self) -> Sequence[FaultEvent]:
         """A fault that does nothing, so that the recording lasts as long as the input."""
         return [FaultEvent(self.duration_s, self.robots[0], "resume")]
-
-    def truth(self, robots: Sequence[int] | None = None) -> None:
-        return None

@@ -82,6 +82,22 @@ class Source(Protocol):
         """The truth, if known; with `robots`, poses and false measurements of those robots only."""
 
 
+class EmptySource:
+    """The streams of a source in which nothing happens. A subclass overrides those that it has."""
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return iter(())
+
+    def links(self) -> Iterator[LinkEvent] | None:
+        return None
+
+    def faults(self) -> Sequence[FaultEvent]:
+        return ()
+
+    def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
+        return None
+
+
 def stations_of(source: Source) -> Sequence[int]:
     """Those of its robots that are fixed radios, if it has `stations`. The first is the control room."""
     stations: Sequence[int] = getattr(source, "stations", ())

@@ -4,7 +4,7 @@ import contextlib
 import importlib.metadata
 import itertools
 import shlex
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,7 +22,7 @@ from driftmap.formats.g2o import truths_beside
 from driftmap.formats.recording import About, Recording, about
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey
-from driftmap.model.source import FaultEvent, Source, Truth, truth_about
+from driftmap.model.source import EmptySource, Source, Truth, truth_about
 from driftmap.robot.sqlite_disk import read_log
 from driftmap.world import Shift
 from driftmap.world.scenario import RateSettings
@@ -47,21 +47,12 @@ class RemadeError(InputError):
         self.left, self.renaming = left, renaming
 
 
-class _Unmade:
+class _Unmade(EmptySource):
     """A generated day whose measurements and tunnels can't be made again. `truth` is what is known of it."""
 
     def __init__(self, day: Shift, truth: Truth | None) -> None:
         self.name, self.robots, self.duration_s = day.name, day.robots, day.duration_s
         self.scenario, self.grid, self.stations, self._truth = day.scenario, day.grid, day.stations, truth
-
-    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
-        return iter(())
-
-    def links(self) -> None:
-        return None
-
-    def faults(self) -> Sequence[FaultEvent]:
-        return ()
 
     def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
         return self._truth and truth_about(self._truth, robots)

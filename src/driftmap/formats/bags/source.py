@@ -17,11 +17,11 @@ from driftmap.formats.text import Notes
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
-from driftmap.model.source import FaultEvent, LinkEvent
+from driftmap.model.source import EmptySource, LinkEvent
 from driftmap.world import Radio
 
 
-class Bags:
+class Bags(EmptySource):
     """Robots are numbered in the bags' order. Each starts in a frame of its own, until tags join them."""
 
     def __init__(self, paths: Sequence[Path], overrides: Mapping[str, object], radio: Radio) -> None:
@@ -75,12 +75,6 @@ class Bags:
 
     def links(self) -> Iterator[LinkEvent] | None:
         return self._radio.applied_to(None, self.robots, self.duration_s)
-
-    def faults(self) -> Sequence[FaultEvent]:
-        return ()
-
-    def truth(self, robots: Sequence[int] | None = None) -> None:
-        return None
 
     def _stream(self, robot: int) -> Iterator[Measurement]:
         """Every robot has the surveys, whose copies are one piece of evidence."""
