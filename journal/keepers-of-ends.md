@@ -49,7 +49,7 @@ always empty, so no format changes. At rest a robot that has lived before compar
 `stalled`, and how many. In the tests that is exact, for nearly 400 missing and for one. Two closures on one pose go in separate terms, since a term's needs are a set.
 
 Flooded terms keep their needs, so they are counted from those. Separator sums were too, but two closures on one pose counted once, and a robot that lacked one said "settled".
-Now a sum's one count is of both its sides, and an increment may state it for an inner side that gains no range. Sums of earlier releases have no counts, so at the upgrade each robot publishes one record with its own, by peer (`old_releases/uncounted.py`).
+Now a sum's one count is of both its sides, and an increment may state it for an inner side that gains no range. Sums of earlier releases have no counts, so at the upgrade each robot publishes one record with its own, by peer (`upgrade/uncounted.py`).
  The search excuses this stall only for a robot that has lost notes, and has a closure whose other end is away or has lost notes too.
 
 Holders at first dropped the gains of a side with no new range, and so the count of such an increment, until their next start. The custodian then counted on from too low

@@ -35,11 +35,11 @@ It also left a wrong answer: after 45 m of further work beside the pulls of a ro
 | convert once into relics, and drop the old records | A relic is flooded when its owner is out of reach. Each radio group would flood the others' whole history, which all its members hold already. Two robots' different revisions of one piece would also both stay |
 | **convert on the way to the engine, into relics that count as flooded** | The old records still reach every robot as before. The engine sees only relics, whose rules it has anyway |
 | state an old piece as a raw piece of today's | It was built. That release stated a piece's last pose in that pose's own frame, and one factor in the first pose's frame has that only to first order. One fleet went from 0.8 to 1.9 mm |
-| **state its claims plainly** (`old_releases/inherited.py`) | It gives the same beliefs as before. Such a relic is several times the old record's size, but it is rarely sent |
+| **state its claims plainly** (`wire/inherited.py`) | It gives the same beliefs as before. Such a relic is several times the old record's size, but it is rarely sent |
 
 `upgrade/` now has every old decoder. It converts the notes at a start, in one transaction with the engine's first notes, so a kill only repeats the work. It withdraws a robot's own old records once the engine has no use for their relics.
 
-**What the engine still has.** A pull can't be turned into anything of today's, since that needs a pose of the robot that is gone. So `old_releases/pulls.py` still withholds a pull's closures until their peers are back, and bears its forces.
+**What can't be converted.** A pull can't be turned into anything of today's, since that needs a pose of the robot that is gone. So `pulls.py` still withholds a pull's closures until their peers are back, and bears its forces.
 I had hoped to delete that by never replacing a pull. But then a wiped robot would lose those forces for good, even with every peer alive.
 
 **Stale pulls.** A belief leaves a pull out once new path has seen one of its tags, and its closures between living robots are agreed again. Old path is issued again, and looks like new,
@@ -50,6 +50,22 @@ I first took every unsealed sum for new path, which needs no record. But 0.3.0 h
 
 **Checked** on folders that 0.2.0, 0.3.0 and 0.4 made in virtual time: three mines, one of them in 3D, each with the whole fleet, and without its first or its last robot, and with a kill 0.6 s into the start.
 All 27 had every measurement, and were within 0.8 mm and 0.05 mrad.
+
+## The rest leaves the engine
+
+**The problem.** 554 lines for releases 0.2 to 0.5 were still in the engine, as `old_releases/`, and six of its other modules imported them. They can't be run once at a start, since a pull waits for its peers, perhaps for good.
+
+| option | |
+| --- | --- |
+| subclasses of the engine and the mapper, in `upgrade/` | The engine would not mention old data at all. But they would override private stages, and any change to a stage could break them unseen. On paper only |
+| plug the parts in after the engine is made | The notes are read while it is made, and an engine that is wrapped, as in the fault search, would go without. On paper only |
+| **three classes in `legacy.py` that answer for a fleet with no old data, and subclasses in `upgrade/` that the robot hands over in `Setup`** | built |
+
+The engine lost about 370 lines, and the source gained 121, which are mostly the interface. That has 18 calls, which is wider than we had hoped. Eight are for the pulls of 0.2, which touch every stage of a closure's way.
+The codec of inherited evidence stays, in `wire/`, because today's robots flood such records to each other. One method turned out not to be about old data: the pins that retained records name.
+
+**Checked.** We took a digest of every datagram in the tests of old folders, before and after. Of 59 tests that send any, 58 gave the same. The other gives a new digest on every run of either version.
+A healthy shift of 8 robots also sent the same datagrams, and gave the same map.
 
 ## Closures with a robot that never returns
 

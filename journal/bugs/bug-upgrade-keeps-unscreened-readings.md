@@ -4,7 +4,7 @@
 
 **Cause.** The [fix for late readings](bug-late-readings-skip-screening.md) screens only what is unissued. Those were in a raw piece already.
 
-**Fix.** The path's notes say whether its pieces are known to be screened. If they don't, the first step screens each reading in a raw piece that may have come after the piece was first cut (`old_releases/unscreened.py`).
+**Fix.** The path's notes say whether its pieces are known to be screened. If they don't, the first step screens each reading in a raw piece that may have come after the piece was first cut (`upgrade/unscreened.py`).
 If a verdict changes, the same step states the piece again, so it is never out of the evidence.
 
 **Not chosen.** Withdrawing each old piece would screen it too, but could then sum it, which is [retirement](../no-retirement.md).
