@@ -40,8 +40,10 @@ Twelve robots of `underfold` ran as real processes on two cores, for 10 minutes 
 
 | | false pauses | closures promoted, away from priors | lone raw steps | conditionals | worst error | settled in |
 | --- | --- | --- | --- | --- | --- | --- |
-| before | 140 | 18 | 5 | 66 | 0.52 mm | 3.3 s |
-| now | 4 | 4 | 1 | 28 | 0.42 mm | 3.2 s |
+| before | 136 | 18 | 5 | 66 | 0.52 mm | 3.3 s |
+| now | 0 | 4 | 1 | 28 | 0.42 mm | 3.2 s |
+
+Thirty-six robots at full speed on five cores, with 22 freezes, had nine false pauses. All were in the first 42 s, before the robots knew their clients.
 
 | option | why not |
 | --- | --- |

@@ -100,7 +100,7 @@ The budget's line for `sensors` blamed its growth on an index of the log. Of 63 
 
 ## What is left
 
-- Among 400 robots, closures that are too strong for a term still add about 8 records a minute in hour 3, with their pins. Many are bursts between two robots that meet, or lie near an earlier pin. Why old ground doesn't end them was not traced.
+- Among 400 robots, closures that are too strong for a term still add about 8 records a minute in hour 3, with their pins. Many are bursts between two robots that meet, or lie near an earlier pin. They were later traced to [false pauses](false-pauses.md).
 - Closures beside a prior, too strong ones and those on raw path still come, ever more slowly: three robots had promoted 9, 14, 17, 19 and 21 after each half hour.
 - Path that was raw because the map was loose on the first pass goes on drawing closures. Two robots in 1,200 m had 12 such pieces, and 622 records after 164 minutes.
 - CPU in mid-shift is where it was. In 12,485 samples of 400 robots, own path had 14%, increments 9%, solves 9%, closures 7%, thinning the sums 4% and reviewing retained records 3%. Nothing in that is near the half that 20 ms would need.

@@ -7,9 +7,11 @@ from collections import Counter
 
 import pytest
 
-from benchmarks.budget.census import Count
+from benchmarks.budget.census import Count, on_disk
 from benchmarks.budget.lines import LINES, Figure, Limits, Line, fault_of, figures_of, miss_of, told
 from benchmarks.budget.shift import LongShift, Plan
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.tag_poses import Bay
 from tests.open_bugs import open_bug
 
 pytestmark = pytest.mark.timeout(1200)
@@ -53,6 +55,19 @@ def test_the_shift_has_what_it_is_meant_to_count(figures):
     assert {name for name in LINES if name[0] == "calls"} <= counted
     assert {section for section, _ in LINES} == {section for section, _ in counted}
     assert {("sent", "joined sum"), ("sent", "closure letter"), ("sums", "rejected")} <= counted
+
+
+@pytest.mark.parametrize("unit", ["items", "bytes"])
+def test_the_rotations_of_a_vehicle_that_is_parked_at_one_tag_keep_to_their_lines(unit):
+    bay, held, counts = Bay(2, 7), Count("records", "rotation", unit), []
+    table = Table({0: renumbered([bay.survey(), *bay.log(180.0)])})
+    for minute in 1, 2, 3:
+        table.run_until(60.0 * minute)
+        counts.append(on_disk(table.hosts[0].disk)[held])
+    first, second, third = counts
+    assert 0 < first < second
+    assert not fault_of(held, Figure(first, third))
+    assert not fault_of(held._replace(section="sent"), Figure(second - first, third - second))
 
 
 @pytest.mark.parametrize(
