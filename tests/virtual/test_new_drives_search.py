@@ -78,3 +78,12 @@ def test_a_robot_that_ignores_its_log_keeps_the_cuts_that_it_had_made_in_its_bac
 def test_a_level_allows_for_closures_between_two_peers():
     violation = Trial(new_drives(910003), "clustered").run().violation
     assert violation is None, str(violation)
+
+
+def test_rejections_by_the_second_drive_fall_with_it_though_they_had_yet_to_be_sent():
+    assert violation_of(53200019) is None
+
+
+@pytest.mark.long
+def test_a_bias_that_closures_refute_widens_no_peers_poses():
+    assert violation_of(53200018) is None

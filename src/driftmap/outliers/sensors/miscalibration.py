@@ -11,7 +11,7 @@ Oᵀ Λ O − Oᵀ Λ J M. Their spread is chosen by the marginal likelihood, an
 price. Odometry that is noisier than it says adds samples of what it moves. See journal/calibration.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -37,6 +37,7 @@ from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, owners, runs
 from driftmap.gaussian.solution import Marginals, Solution
 from driftmap.gaussian.table import Row
+from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.gating.noise import overall_scale
 from driftmap.outliers.own_sums import OwnSums
@@ -132,17 +133,26 @@ class _Seen(NamedTuple):
 
 
 class Miscalibration:
-    def __init__(
-        self, solution: Solution, stretches: Sequence[Stretch] = (), with_places: bool = False
-    ) -> None:
+    @classmethod
+    def of(cls, solution: Solution, stretches: Sequence[Stretch], with_places: bool) -> "Miscalibration":
         """`with_places`, it goes by the gaps between tags' two places too."""
+        found = cls(solution, stretches, with_places, owned := admitted(solution.problem))
+        if not (sound := {*_cleared(found._seen, owned)}):
+            return found
+        theirs = [node for node, (robot, _) in enumerate(solution.problem.keys.poses) if robot in sound]
+        errors = owned.errors * ~np.isin(solution.problem.anchor, theirs)[:, None]
+        return cls(solution, stretches, with_places, owned._replace(errors=errors))
+
+    def __init__(
+        self, solution: Solution, stretches: Sequence[Stretch], with_places: bool, owned: Admitted
+    ) -> None:
         lineariser, problem, noise = solution.lineariser, solution.problem, overall_scale(solution)
         late, stretches = [x for x in stretches if x.held_back], [x for x in stretches if x.share]
         starts, columns, entries = lineariser.information
         self._solution, self._used, size = solution, lineariser.used, len(lineariser.used)
         self._upper = csr_array((entries, columns, starts), shape=(size, size))
         self._diagonal = tables.diagonal(lineariser.information)
-        owned, held = admitted(problem), self._diagonal[problem.first_row :]
+        held = self._diagonal[problem.first_row :]
         flaws, self._margin = owned.flaws, _UNSURE if owned.is_common else 1.0
         stated, self.of_keyframes = _stated(problem, solution.point.d, owned), errors_in(solution)
         stated = stated._replace(known=stated.known + self.of_keyframes.offsets)
@@ -536,6 +546,22 @@ def _unfitted(problem: Problem, owned: Admitted) -> Ints:
     return ints(
         x % 2**63 for x in robots & owned.eras.keys() if not any(y.errors.any() for y in owned.eras[x])
     )
+
+
+def _cleared(seen: _Seen, owned: Admitted) -> Iterator[int]:
+    """The robots that suspect an error which the other claims refute, while no owner is sure of one.
+
+    An owner has only its steps and sightings to go by, whose noise now and then looks like a bias.
+    """
+    (_, kinds, sets, robots, _), usual = seen.unknowns, [WHEELS, YAW]
+    for robot, (era, *earlier) in () if owned.is_sure else owned.eras.items():
+        if era.share and robot in robots and not (earlier or np.delete(era.errors, usual).any()):
+            own = np.flatnonzero((sets == 1 + (robots == robot).argmax()) & np.isin(kinds, (_WHEELS, _YAW)))
+            errors = era.errors[usual] / likely_errors(GROUPS[2])[usual]
+            steps = np.outer([-era.share, 1 - era.share], errors)  # From what is covered to none, and to all.
+            costs = ((steps @ seen.information[np.ix_(own, own)] - 2 * seen.scores[own]) * steps).sum(axis=1)
+            if costs[0] < min(costs[1] - _PRICE, 0.0):
+                yield robot
 
 
 def _leeway(eras: dict[int, list[Calibration]], unknowns: _Unknowns) -> Floats:

@@ -152,7 +152,10 @@ class Placed:
         offset = np.append(gaps, believed.points - points)
         # A tag that the rival never sees is still within sight of its path.
         is_unseen = (own.diagonal()[is_held] < DAMPING) & (np.arange(len(offset)) >= gaps.size)
-        rest = rest + np.diag(is_unseen / (IN_VIEW_M + np.abs(gaps).max()) ** 2)
+        bounds = is_unseen / (IN_VIEW_M + np.abs(gaps).max()) ** 2
+        # A path that it leaves free to swing can do no more than turn round.
+        bounds[: gaps.size].reshape(gaps.shape)[:, group.dim :] = np.pi**-2
+        rest = rest + np.diag(bounds)
         whole = regular.inverse(own + picks.T @ rest @ picks + DAMPING * np.eye(len(is_held)))
         excess = widening.positive(picks @ whole @ picks.T - believed.covariance) * self._scale
         self._move, self._excess = whole @ picks.T @ rest @ offset, picks.T @ excess @ picks
