@@ -114,6 +114,26 @@ def test_true_surveys_may_lose_to_a_false_prior_that_nothing_checks_only_if_they
     assert verdict.held is held and (held or "rejects the true survey" in verdict.detail)
 
 
+@pytest.mark.parametrize(
+    ("true", "kept", "off_m", "held"),
+    [((0,), (), 5.0, True), ((0, 28), (), 5.0, False), ((0,), (28,), 5.0, False), ((0,), (), 0.0, False)],
+    ids=["one against one", "two agree", "a hinge agrees", "their distance is right"],
+)
+def test_a_true_survey_may_go_with_a_false_one_only_if_nothing_tells_them_apart(true, kept, off_m, held):
+    world = gallery(anchored=False)
+    world.false.append(false_survey(world, 21, off_m))
+    for tag in kept:
+        false_survey(world, tag, 0.0)
+    rejected = [*world.false, *(false_survey(world, tag, 0.0) for tag in true)]
+    result = review(
+        Auditor(world.logs, world.truth()),
+        [Answer(s.robot, 0.0, 0.0, s) for s in world.answers(evidence=world.evidence(rejected=rejected))],
+        world.acknowledged(),
+        None,
+    )
+    assert any("rejects the true survey" in fault for fault in result.misjudged[0]) is not held
+
+
 def test_a_true_survey_that_fits_may_not_be_rejected_though_a_false_one_could_have_moved_it():
     world = gallery(anchored=False)
     world.survey([0], 0)

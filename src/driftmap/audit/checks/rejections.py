@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.special import chdtri
 
 from driftmap.audit.checks.contests import gaps_m
 from driftmap.audit.checks.protection import MOST_RATIO, Protection
@@ -92,6 +93,29 @@ def true_anchors(
         for each in _surveys(table.where(true), solution, False):
             away = "" if each.residual_m is None else f", and ends {each.residual_m:.3g} m from it"
             yield f"rejects the true survey of tag {each.landmark}{away}"
+
+
+def one_against_one(suspects: Suspects, used: Table | None, solution: Solution) -> Iterator[int]:
+    """The tags whose true survey is one of only two in a local frame, if their distance is impossible.
+
+    The same logs come from a world in which the other is true, and one survey alone would place nothing.
+    """
+    good, false = (x.get(Kind.SURVEY) for x in (suspects.good_aside, suspects.false_aside))
+    if not (good and false):
+        return
+    parts = [once(Kind.SURVEY, x) for x in (good, false, used) if x]
+    surveys, part = Table.joined(parts), np.arange(len(parts)).repeat([*map(len, parts)])
+    found, dim = solution.variables.landmarks(surveys.target), solution.group.dim
+    for origin in np.setdiff1d(solution.ties.first_origins()[found[(found != UNKNOWN) & (part == 0)]], MINE):
+        pair = np.flatnonzero((found != UNKNOWN) & solution.ties.tied(found, origin))
+        if part[pair].tolist() != [0, 1] or found[pair[0]] == found[pair[1]]:
+            continue
+        gap = np.subtract(*solution.means(found[pair], origin)[:, :dim])
+        stated, slope = np.subtract(*surveys.value[pair]), np.append(gap, -gap) / np.linalg.norm(gap)
+        own = np.linalg.pinv(surveys.root[pair], rtol=0).mT @ stated / np.linalg.norm(stated)
+        variance = slope @ solution.joint(found[pair], origin) @ slope + np.square(own).sum()
+        if (np.linalg.norm(gap) - np.linalg.norm(stated)) ** 2 > variance * chdtri(1, _TRUE):
+            yield int(surveys.target[pair[0]])
 
 
 def true_losers(suspects: Suspects, two_placed: Ints) -> dict[Kind, Table]:
