@@ -54,8 +54,5 @@ None of these has been traced, and most were seen once or only read.
 
 ## Seen in the last checks of 0.7.0
 
-- Search seed 47100004 has error bars 1.34 times too wide at f16852ca, and passes at e6bb9a72. It was not bisected.
-- Search seeds 5531014 and, with tags' whole poses, 7700028 and 7700036 failed during the work. The first also fails at e6bb9a72, the second also with ranges and bearings, and the third overstates a `protection_m` by 1 mm. None was traced.
 - Two maps that join settled in 42.5 s at e6bb9a72, and in 38 s at 5695e51d, on busy cores. Scripts with false measurements and with a slippery floor missed their times there, and their reruns timed out.
 - `mit_tunnels` gave no report in 240 s on busy cores, where 0.6.0 settled in 118 s. It was saving its answers from 34 s on.
-- `OwnRecords.insist` doubles a record's revision until it overflows, if the record is never echoed. Only a replay has shown that.

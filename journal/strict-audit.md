@@ -67,4 +67,5 @@ Where its own solves leave a landmark or a frame in two places or on an arc, a l
 - the rejected rotations of a frame's only surveyed tag, if they are over a quarter of its looks.
 
 A true prior or survey may be rejected only if it misfits the map, within a false one's protection level, and only if no more true ones are lost than there are false ones. False steps that no tag spans count as one false survey there.
+A true survey may also go with a false one if they are [the only two in a local frame](last-schedules-of-0.7.md#one-survey-against-one), and their distance is impossible.
 In a streamed audit, an answer that keeps anything false may miss the truth in one place in a hundred.

@@ -85,5 +85,5 @@ def test_rejections_by_the_second_drive_fall_with_it_though_they_had_yet_to_be_s
 
 
 @pytest.mark.long
-def test_a_bias_that_closures_refute_widens_no_peers_poses():
+def test_a_bias_that_the_fleets_evidence_refutes_widens_no_peers_poses():
     assert violation_of(53200018) is None

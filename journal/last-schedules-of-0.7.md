@@ -1,0 +1,64 @@
+# The schedules that still failed in 0.7
+
+Five seeds of the fault search were known to fail and had not been traced, and fresh ones found more. None had lost a measurement for good or missed the truth.
+
+| seed | what it showed | cause | outcome |
+| --- | --- | --- | --- |
+| 47200007 of `used-ids` | three closures left a belief | They fit both vehicles, which had left one dock. They were used while only one vehicle's pose was held, and left out once both were | [fixed](#a-closure-that-fits-both-vehicles) |
+| 53200019 of `new-drives` | seven true closures stayed rejected | The second drive had rejected them, and the rejections waited 14 s for the owner's next term. A term names the peer's life as of when it is sent, and by then that life had gone | Waiting rejections are taken back when a drive is cast out, as waiting forces already were |
+| 47100004, and 53200018 of `new-drives` | poses 1.34 and 1.76 times too wide | A sound robot's noise looked like a bias | [fixed](#a-suspicion-that-the-fleet-refutes) |
+| 7700036, with tags' whole poses | a `protection_m` of 1.1 mm, where the batch has none | The prior that a rotation gives has a made-up sigma of 900 m on its position. Two dozen of those "check" a survey against a fault of a kilometre, and that fault's rounding was the millimetre. In the mine's frame the level was finite, and should have been null | The level leaves that information out |
+| 7700028, with no priors | a true survey was rejected | The judge | [mended](#one-survey-against-one) |
+| 5531014 | sigmas of 2.6 km | Two causes | [one is fixed](#a-path-that-may-swing) |
+
+## A closure that fits both vehicles
+
+| option | outcome |
+| --- | --- |
+| wait until every drive's pose has come | Not built. A dead vehicle would keep out closures that plainly fit the other |
+| always take the likelier | Not built. A sharp closure between paths that are 1 m unsure would then move one of them by that much, under tight error bars |
+| **take the likelier if the belief predicts the closure better than its own noise, on every axis** | Chosen. In that seed the prediction's variance was at most 0.2 of the noise |
+
+A sharper closure that fits both is still left out, and may still be used before the second pose has come.
+
+## A suspicion that the fleet refutes
+
+Bisecting 47100004 gave a5a18062, which keeps a few more first looks raw. That commit is sound. The robot's own fit had always shown a gyro bias of 3.6 sigma, but an unsure estimate counts only on raw path, and now this path was raw.
+The belief covered it whatever else it knew. With priors, surveys and closures, no error fits better than the owner's estimate by a χ² of 11.9 in that seed, and 57 in the other.
+
+| option | outcome |
+| --- | --- |
+| count steps among lone sightings as among tags, where an unsure estimate is ignored | Not built. It would mend the first seed only, and narrow every slow camera's error bars without evidence |
+| let the belief's own unknown take the estimate back | That is how it was. In the second seed it undid the mean, and then covered its own uncertainty |
+| **drop the estimate if no error beats it by the usual price of 10.8, and fits better than the share that is covered** | Chosen. The belief then tests that robot as it does any other |
+
+It applies only while no owner is sure of an error, and only to wheels and yaw. Of 150 fresh short fleets with slight biases, 19 had an unsure robot, and none was cleared.
+Nor was any of the 3 among 150 sound fleets, so this mends only the suspicions that other evidence can test. Those are also the ones that the audit refutes.
+
+## One survey against one
+
+A path with no prior has two surveys, whose distance is impossible. Robots reject both and stay in a local frame, and the audit blamed them for the true one, in [26 of 300 such drives](protection-levels.md#what-the-audit-excuses).
+The same logs come from a world in which the other is true, so no answer could pass in both. The audit now excuses just that: a local frame with exactly two surveyed tags, one false, whose distance misses by over 3.3 sigma.
+
+## A path that may swing
+
+In 5531014 a false prior, one tag and a survey fit by chance, and the first step is rejected instead. That is listed as a conflict. Without the prior the path hangs from one surveyed tag.
+The cover for disagreeing sensors took that turn to first order, with only its damping to hold it: 175 rad, on a lever of 18 m. A rival's turn now has a sigma of π at most, which gives 40 m where it gave 2.6 km.
+
+**Left.** The audit still calls that inflated, since a tag is seen on both sides of the step. The robots price it like a step that nothing spans, and parting a frame must save a whole mistake (`test_a_step_that_one_tag_spans`).
+
+## One robot of `deep` that held 89%
+
+With `--robots 5 --seed 7731`, this is the share of each robot's poses that are in their 95% ellipsoids, with the worst miss in sigmas.
+
+| solver | robot 0 | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| the robots, in virtual time | 100%, 3.0 | 100%, 2.5 | 88%, 3.7 | 100%, 2.9 | 97%, 3.5 |
+| the batch | 28%, 17 | 20%, 18 | 18%, 18 | 44%, 17 | 22%, 17 |
+| the batch, on the same seed with calibrated wheels and gyros | 100%, 3.2 | 100%, 2.9 | 68%, 4.3 | 100%, 3.1 | 76%, 4.5 |
+
+The same two robots miss in the last row, where the model is exact. So it is one unlucky error of the map, which their poses share, and no fault of the robots.
+
+## A revision that overflowed
+
+A life doubles a record's revision to pass one that it can't see. That lasts, so 47 losses in all would have made a record that the exchange refuses. The leap now stops growing at 2⁴⁴, which leaves half a million tries.
