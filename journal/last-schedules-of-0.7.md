@@ -8,7 +8,7 @@ Five seeds of the fault search were known to fail and had not been traced, and f
 | 53200019 of `new-drives` | seven true closures stayed rejected | The second drive had rejected them, and the rejections waited 14 s for the owner's next term. A term names the peer's life as of when it is sent, and by then that life had gone | Waiting rejections are taken back when a drive is cast out, as waiting forces already were |
 | 47100004, and 53200018 of `new-drives` | poses 1.34 and 1.76 times too wide | A sound robot's noise looked like a bias | [fixed](#a-suspicion-that-the-fleet-refutes) |
 | 7700036, with tags' whole poses | a `protection_m` of 1.1 mm, where the batch has none | The prior that a rotation gives has a made-up sigma of 900 m on its position. Two dozen of those "check" a survey against a fault of a kilometre, and that fault's rounding was the millimetre. In the mine's frame the level was finite, and should have been null | The level leaves that information out |
-| 7700028, with no priors | a true survey was rejected | The judge | [mended](#one-survey-against-one) |
+| 7700028, with no priors | a true survey was rejected | The judge, and with whole poses the robots too | [the judge is mended](#one-survey-against-one) |
 | 5531014 | sigmas of 2.6 km | Two causes | [one is fixed](#a-path-that-may-swing) |
 
 ## A closure that fits both vehicles
@@ -38,7 +38,10 @@ Nor was any of the 3 among 150 sound fleets, so this mends only the suspicions t
 ## One survey against one
 
 A path with no prior has two surveys, whose distance is impossible. Robots reject both and stay in a local frame, and the audit blamed them for the true one, in [26 of 300 such drives](protection-levels.md#what-the-audit-excuses).
-The same logs come from a world in which the other is true, so no answer could pass in both. The audit now excuses just that: a local frame with exactly two surveyed tags, one false, whose distance misses by over 3.3 sigma.
+The same logs come from a world in which the other is true, so no answer could pass in both. The audit now excuses just that: a local frame with no prior and exactly two surveyed tags, one false, whose distance misses by over 3.3 sigma.
+A second reading narrowed the first draft. A lone fix tells which survey is true, and a survey with a rotation can place the frame alone, so neither is excused.
+
+**Left.** With ranges and bearings 7700028 now passes. With whole poses it still fails, since the robots should follow one survey and cover the other. Nor do they list the pair as a conflict.
 
 ## A path that may swing
 

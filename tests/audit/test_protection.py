@@ -114,24 +114,25 @@ def test_true_surveys_may_lose_to_a_false_prior_that_nothing_checks_only_if_they
     assert verdict.held is held and (held or "rejects the true survey" in verdict.detail)
 
 
-@pytest.mark.parametrize(
-    ("true", "kept", "off_m", "held"),
-    [((0,), (), 5.0, True), ((0, 28), (), 5.0, False), ((0,), (28,), 5.0, False), ((0,), (), 0.0, False)],
-    ids=["one against one", "two agree", "a hinge agrees", "their distance is right"],
-)
-def test_a_true_survey_may_go_with_a_false_one_only_if_nothing_tells_them_apart(true, kept, off_m, held):
+@pytest.mark.parametrize("case", ["", "two agree", "a hinge agrees", "a fix", "a rotation", "right distance"])
+def test_a_true_survey_may_go_with_a_false_one_only_if_nothing_tells_them_apart(case):
     world = gallery(anchored=False)
-    world.false.append(false_survey(world, 21, off_m))
-    for tag in kept:
-        false_survey(world, tag, 0.0)
-    rejected = [*world.false, *(false_survey(world, tag, 0.0) for tag in true)]
-    result = review(
-        Auditor(world.logs, world.truth()),
-        [Answer(s.robot, 0.0, 0.0, s) for s in world.answers(evidence=world.evidence(rejected=rejected))],
-        world.acknowledged(),
-        None,
-    )
-    assert any("rejects the true survey" in fault for fault in result.misjudged[0]) is not held
+    world.false.append(false_survey(world, 21, 0.0 if case == "right distance" else 5.0))
+    rejected = [*world.false]
+    if case == "a rotation":
+        pose = {"value": [*world.landmarks[0].tolist(), 0.0], "sigma": [0.005] * 3, "model": "pose"}
+        rejected.append(world.add(m.Survey, 0, landmark=0, **pose))
+    else:
+        rejected.append(false_survey(world, 0, 0.0))
+    if case in ("two agree", "a hinge agrees"):
+        rejected += [false_survey(world, 28, 0.0)] * (case == "two agree")
+    if case == "a fix":
+        world.add(m.PosePrior, 0, pose=0, value=[0, 0, 0], sigma=[0.02, 0.02, 1e4])
+    answers = [
+        Answer(s.robot, 0.0, 0.0, s) for s in world.answers(evidence=world.evidence(rejected=rejected))
+    ]
+    faults = review(Auditor(world.logs, world.truth()), answers, world.acknowledged(), None).misjudged[0]
+    assert any("rejects the true survey" in fault for fault in faults) is bool(case)
 
 
 def test_a_true_survey_that_fits_may_not_be_rejected_though_a_false_one_could_have_moved_it():

@@ -16,7 +16,7 @@ from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, false_redirects, faults_of, lasts_of, redirected
 from driftmap.audit.observed import Answer, Filed, Logs, Paths, Repeat, Truths
-from driftmap.audit.rotations import overlooked, tags_of, with_rotations
+from driftmap.audit.rotations import overlooked, rotations_of, tags_of, with_rotations
 from driftmap.audit.solving.calibration import Gaps, Loads, errors_of, loads_of
 from driftmap.audit.solving.normal import UnsolvableError
 from driftmap.audit.solving.problem import MINE, UNKNOWN, pooled, pose_named, used_of
@@ -244,6 +244,9 @@ class Auditor:
         """The priors and surveys that it uses."""
         used = [used_of(log.outline(), evidence) for log in self.logs(lasts_of(evidence)).values()]
         return pooled([{kind: some[kind] for kind in ANCHORS if kind in some} for some in used])
+
+    def has_rotations(self, surveys: Table) -> bool:
+        return bool(rotations_of(surveys, self._read))
 
     def tags_of_rotations(self, evidence: Evidence) -> Ints:
         return tags_of(evidence, self._read)

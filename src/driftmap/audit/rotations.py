@@ -64,11 +64,16 @@ def overlooked(snapshot: Snapshot, logs: Mapping[int, Log], read: Logs) -> list[
     ][:1]
 
 
+def rotations_of(surveys: Table, read: Logs) -> list[Rotation]:
+    """Those that are firm."""
+    stated = _rotations(read, np.column_stack([surveys.robot, surveys.seq]), Survey)
+    return [rotation for _, rotation in stated.values() if rotation.is_firm]
+
+
 def _surveyed(logs: Mapping[int, Log], evidence: Evidence, read: Logs) -> dict[int, Rotation]:
     """By tag."""
     surveys = pooled([used_of(log.outline(), evidence) for log in logs.values()]).get(Kind.SURVEY)
-    stated = _rotations(read, np.column_stack([surveys.robot, surveys.seq]), Survey) if surveys else {}
-    firm = (rotation for _, rotation in stated.values() if rotation.is_firm)
+    firm = rotations_of(surveys, read) if surveys else []
     return {each.tag: each for each in sorted(firm, key=Rotation.preference, reverse=True)}
 
 

@@ -95,19 +95,22 @@ def true_anchors(
             yield f"rejects the true survey of tag {each.landmark}{away}"
 
 
-def one_against_one(suspects: Suspects, used: Table | None, solution: Solution) -> Iterator[int]:
-    """The tags whose true survey is one of only two in a local frame, if their distance is impossible.
+def one_against_one(suspects: Suspects, used: dict[Kind, Table], solution: Solution) -> Iterator[Table]:
+    """Each true survey with a false one, if they are a local frame's only anchors and can't both be right.
 
-    The same logs come from a world in which the other is true, and one survey alone would place nothing.
+    The same logs come from a world in which the other is true, and one point alone would place nothing.
     """
-    good, false = (x.get(Kind.SURVEY) for x in (suspects.good_aside, suspects.false_aside))
-    if not (good and false):
+    kinds = suspects.good_aside, suspects.false_aside, used
+    if not all(x.get(Kind.SURVEY) for x in kinds[:2]):
         return
-    parts = [once(Kind.SURVEY, x) for x in (good, false, used) if x]
+    parts = [once(Kind.SURVEY, table) for x in kinds if (table := x.get(Kind.SURVEY))]
     surveys, part = Table.joined(parts), np.arange(len(parts)).repeat([*map(len, parts)])
-    found, dim = solution.variables.landmarks(surveys.target), solution.group.dim
-    for origin in np.setdiff1d(solution.ties.first_origins()[found[(found != UNKNOWN) & (part == 0)]], MINE):
-        pair = np.flatnonzero((found != UNKNOWN) & solution.ties.tied(found, origin))
+    found, dim, ties = solution.variables.landmarks(surveys.target), solution.group.dim, solution.ties
+    priors = filter(None, (x.get(Kind.PRIOR) for x in kinds))
+    poses = (factors_of(Kind.PRIOR, x, solution.variables, solution.centre).b for x in priors)
+    held = np.concatenate([[MINE], *(ties.origins[x[x != UNKNOWN]] for x in poses)])
+    for origin in np.setdiff1d(ties.first_origins()[found[(found != UNKNOWN) & (part == 0)]], held):
+        pair = np.flatnonzero((found != UNKNOWN) & ties.tied(found, origin))
         if part[pair].tolist() != [0, 1] or found[pair[0]] == found[pair[1]]:
             continue
         gap = np.subtract(*solution.means(found[pair], origin)[:, :dim])
@@ -115,7 +118,7 @@ def one_against_one(suspects: Suspects, used: Table | None, solution: Solution) 
         own = np.linalg.pinv(surveys.root[pair], rtol=0).mT @ stated / np.linalg.norm(stated)
         variance = slope @ solution.joint(found[pair], origin) @ slope + np.square(own).sum()
         if (np.linalg.norm(gap) - np.linalg.norm(stated)) ** 2 > variance * chdtri(1, _TRUE):
-            yield int(surveys.target[pair[0]])
+            yield surveys.where(pair)
 
 
 def true_losers(suspects: Suspects, two_placed: Ints) -> dict[Kind, Table]:
