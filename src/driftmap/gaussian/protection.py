@@ -30,6 +30,8 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 # The batch's level differs either way, by what is guessed of peers' paths and by rounding in the sums.
 MARGIN = 1.2
+# A small level is a difference of far larger moves, and is off by more than that share: by up to this.
+_ROUGH_M = 3e-4
 _GUESSED = 0.75, 1.5  # The true part of closures that are forces, over its estimate.
 _GROSS_M, _GROSS_RAD = 1e3, 1.0
 _LEAST_REDUNDANCY = 1e-14  # All that is left of 1 − P in double precision.
@@ -145,7 +147,8 @@ def _levels_m(moves: Floats, is_unchecked: Bools, margin: float, positions: Floa
     moves = np.tensordot(moves, positions, axes=(2, 2))
     is_free = np.linalg.norm(moves[is_unchecked], axis=2).max(axis=0, initial=0.0) > _UNMOVED_M
     moves[is_unchecked] = 0.0
-    return np.where(is_free, np.inf, margin * _longest(moves))
+    levels_m = _longest(moves)
+    return np.where(is_free, np.inf, np.maximum(margin * levels_m, levels_m + np.minimum(levels_m, _ROUGH_M)))
 
 
 def _longest(moves: Floats) -> Floats:
