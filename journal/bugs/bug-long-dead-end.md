@@ -53,9 +53,38 @@ Six more bits in the sums changed nothing, and nor did waiting 8 s for the path 
 The last kept fewer records too, 25 to 27 for 29 to 33, since each such piece costs a sum, a raw step and two conditionals. But it also left a piece raw beyond a stretch with no tags, and there [a slip went uncovered](bug-slip-before-raw-path.md), at 133 sigma.
 That is far worse than a few millimetres, and it broke four tests. That bug has been mended since, but the rule was not tried again.
 
-**Left.** Seed 23 is still over 1 cm off, where the sigma is 12 m (`test_a_dead_end_that_hangs_from_rough_terms`). Seed 24 was 16.6 mm off, and passes since other changes to what is summed.
-Two drives with almost nothing summed were 8 and 9 mm off, at a sigma of 10 m. We did not trace those, but a raw piece may be wrong by a thousandth of a sigma too.
-So the centimetre is not safe where a sigma is over about 10 m. Only an owner that states its first pieces again, once the map has grown that loose, would mend that.
+## A prior that pulls against the tilts left 46 mm
+
+We drew 24 fresh drives of that kind (seeds 1000 to 1023, with gyros of 0.9 to 1.3 mrad). Three were over 4 cm off, which no share of a sigma had allowed for. In each the first piece was summed, and the whole turn arose in the first 60 poses.
+
+| tried on seed 1001, with 1007 or others where it mattered | the error in heading at the end, µrad |
+| --- | --- |
+| as it was | 44.5, and 97 with no surveys |
+| 8 more bits in the sums, a smaller repeated share, longer joints and tighter fits, all together | 43.7 |
+| waiting 14 s for the path ahead | 42.3 |
+| no tilts | 3.2 |
+| the whole Hessian in each term | 37.2 |
+| the first term and its pin linearised with the prior's vertical. We were sure of this one | 45.8 |
+| the first piece kept raw | 5.7 |
+| **17 bits in the root of the first pin's conditional** | 11.1. With 21 bits it is 12 |
+
+**Cause.** It was the second row of the first table again. Without tilts nothing opposes a prior's roll and pitch, so its pin feels no pull. With them it does, and that pull times the rounding of the root is a false force on tags up to 130 m away.
+Only pins beside raw path had been given the finer root. Now a pin with a prior has it too. That is 4 more bits for each entry of one record for each prior, and no more records.
+Pins that closures pull gained nothing by it, in 14 pairs of drives, so they are as before.
+
+| | seed 23, mm | of those 24: over 1 cm | worst, mm | median, mm |
+| --- | --- | --- | --- | --- |
+| before | 11.7 | 4 | 45.7 | 3.4 |
+| half the share after raw path, tried again | 5.8 | 4 | 45.7 | 1.3 |
+| **the finer root** | 9.1 | 1 | 11.9 | 2.8 |
+| both | 3.2 | 1 | 11.9 | 0.9 |
+
+Half the share mends none of the worst, and leaves more path raw, so it stays undone.
+
+**Left.** Seed 1002 is 11.9 mm off, and of 24 more fresh drives (1100 to 1123) one is 13.5 mm off, at sigmas of 17 and 15 m (`test_a_dead_end_that_hangs_from_rough_terms`).
+That is the residuals' curvature, which a term's Λ lacks. Tilts put a torque on the path, and when the vertical moves by a milliradian, part of that torque acts on the heading.
+With [the whole Hessian](../curved-terms.patch), those two are 6.7 and 0.6 mm off, and 11 others were all under 1 cm (nine of them with half the share too). It was not taken, for two reasons. It costs two eliminations for each coordinate of each piece and joint.
+And a joint's Λ then has negative parts of up to 7% of its diagonal. Sums must be definite, so those are dropped, and nothing bounds how much too tight that makes an error bar.
 
 A forward camera in a 2D tunnel of 600 m was 10.7 mm off, at a sigma of only 2.4 m (`shift`, seed 12). All of that was one conditional. The path before its pin shares no tag with its window, so the log shows no pull.
 Other passes then turned the pin by 8 mrad, which left 30 µrad. More bits and stricter raw pieces changed nothing. That drive is now 8.3 mm off, because more of its path is summed, but the cause is still there. The owner would have to linearise such a pin again where its belief has it.

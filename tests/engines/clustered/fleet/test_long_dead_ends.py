@@ -19,7 +19,7 @@ def require_near(seed, turn_rad):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("seed", "turn_rad"), [(1, 0.0016), (11, 0.0014), (21, 0.0012)])
+@pytest.mark.parametrize(("seed", "turn_rad"), [(1, 0.0016), (11, 0.0014), (21, 0.0012), (23, 0.0012)])
 def test_a_long_dead_end_with_long_steps_is_at_the_batch_solution(seed, turn_rad):
     require_near(seed, turn_rad)
 
@@ -28,7 +28,12 @@ def test_a_pin_is_linearised_with_the_single_sightings_beyond_it():
     require_near(22, 0.0012)
 
 
+@pytest.mark.parametrize("seed", [1007, *(pytest.param(x, marks=pytest.mark.long) for x in (1001, 1022))])
+def test_a_prior_that_pulls_against_the_tilts_does_not_turn_the_map(seed):
+    require_near(seed, 0.0009)
+
+
 @pytest.mark.long
 @open_bug("robot 0 is .* from the batch", "journal/bugs/bug-long-dead-end.md")
 def test_a_dead_end_that_hangs_from_rough_terms():
-    require_near(23, 0.0012)
+    require_near(1002, 0.0013)

@@ -17,7 +17,7 @@ from driftmap.model.arrays import Floats, Ints
 ONWARDS = 2**62  # Beyond every seq.
 _COLUMNS, _CORRELATION_STEPS = 8, 64
 _GRID, _ROW_BITS, _TARGET_STEP, _BIAS_STEP = -10, 13, -13, -4
-_JOINT_ROW_BITS = 17  # Raw path pulls by a sigma or two, which any error in the root turns into a bend.
+_PULLED_ROW_BITS = 17  # A pull of a sigma or two turns any error in the root into a bend.
 _SAME_SIGMAS, _SAME_SHARE = 2.0**-8, 0.01  # Of the pin's mean, and of each row of its root.
 _NO_COVER = Cover()
 
@@ -52,7 +52,7 @@ class Conditional:
     needs: Ints  # Own seqs, ascending.
     basis: Basis
     outdated_by: tuple[int, int] | None = None  # As in a `Statement`: one seq, or all from one on.
-    is_joint: bool = False  # Raw path goes on from its pin.
+    is_pulled: bool = False  # Raw path goes on from its pin, or a prior holds it.
     up: Floats | None = None
     bias: Floats | None = None  # The part of the target that is due to its owner's calibration.
     is_sound: bool = True  # These two are as in a `Calibration`.
@@ -64,7 +64,7 @@ def draft(group: Group, conditional: Conditional) -> Draft:
     c, basis, exact = conditional, conditional.basis, with_up(conditional.points, conditional.up)
     shape = rounding.counted(np.append(rounding.flat_pose(group, c.before_value), exact), _GRID)
     before, points = shape_of(group, shape, _GRID, len(exact))
-    row_bits = _JOINT_ROW_BITS if c.is_joint else _ROW_BITS
+    row_bits = _PULLED_ROW_BITS if c.is_pulled else _ROW_BITS
     exponents = rounding.exponents_below(np.abs(c.root).max(axis=1)) - row_bits
     root = rounding.counted(c.root, exponents[:, None])
     offset = np.append(group.difference(before, c.before_value), exact - points)
