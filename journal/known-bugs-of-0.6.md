@@ -114,6 +114,19 @@ It took those two, and four remainders of the second pass. All are of way 1, at 
 | survey | 1 in part | **open:** one of the four moves, by 23 sigma. A central solver sees it, so it is not way 3 | [nudges](nudged-tags.md) |
 | radio beacons | 1 | **open, new:** one drive in 100 has a beacon 19 sigma off, on its arc | [bug](bugs/bug-beacons-blamed-a-sound-log.md) |
 
+## The fourth pass
+
+| remainder | way | what is left | story |
+| --- | --- | --- | --- |
+| a beacon on its arc | 1 | one drive in 100 has poses that are too wide | [bug](bugs/bug-beacons-blamed-a-sound-log.md) |
+| pose, among many robots | 1 | a neighbour's turn, if both witnesses are gone too | [bug](bugs/bug-path-outruns-its-report.md) |
+| a long dead end | 1 in part | Fresh seeds were up to 46 mm off, for a cause that is mended. **Open:** 2 of 48, by 12 and 14 mm | [bug](bugs/bug-long-dead-end.md) |
+| survey | none | **open,** and worse on known ground than had been thought | [nudges](nudged-tags.md#no-odds-mend-the-rest) |
+| a move with one look; a roll on a straight drive | 3, as R and S had ruled | They have moved from the known issues to the limits, with their figures | [limits](limits.md) |
+| level | none | **open.** It needs conditionals that name their closures | [bug](bugs/bug-level-a-little-low.md) |
+
+Two tests that run only with `-m long` had been mended unnoticed: a slightly wrong tag size in 3D, and the work of a biased gyro, which is now 4.3 times the usual.
+
 ## What went wrong in landing them
 
 Each fix passed the tests near it, and together they broke about 25 others, which only the whole suite showed. It takes 350 minutes of CPU, and needed 50 minutes on cores that were shared. Three changes were undone for it, one of them in part

@@ -79,7 +79,28 @@ We hoped to show that no solver could see them. But with every look kept raw the
 The odds of 0.02 were chosen knowing those four scores. They cost one raw piece for each 50 short tracks on new ground, and nothing on known ground. The last row would grow with the hours.
 Eight fresh seeds had the same records and outcomes with the change as without. One of them is 18 sigma off even with every look raw (360002).
 
-**What is left** is 330047, whose tag a sum has already (`test_and_one_that_still_goes_unseen`).
+**What was left** is 330047, whose tag a sum has already (`test_and_one_that_still_goes_unseen`).
+
+## No odds mend the rest
+
+Odds of 0.02 on a second pass do mend 330047. So we drew fainter moves, where that should show, and played each miss again with every short track of a surveyed tag kept raw. The judge then has all that a central test has.
+
+| | fleets | missed by over 6 sigma | of those, covered with all kept raw | with odds of 0.02 | 0.1 | 0.3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| new ground: 8 to 16 cm, in the first round trip | 79 | 31 | 7 | 0 | 2 | 4 more |
+| known ground: 4 to 8 cm, after three round trips of five | 32 | 23 | 12 | not run | | |
+
+So 0.02 would only have passed the test. Most misses on new ground are the evidence's, at up to 30 sigma. But known ground is worse than we had thought, since each pass is tested alone and then summed.
+One move there had a χ² of 54 over all its passes, and left the tag 14 sigma off (`test_and_one_that_each_pass_shows_a_little_of`).
+
+| option | why not |
+| --- | --- |
+| keep all such tracks raw | About 80 to 230 records where there were 8 to 120, and they grow with every pass |
+| keep them raw for a tag's first few passes | It is bounded, and mends those 7 of 31. It about doubles the records there, and does nothing for known ground, where tags get knocked |
+| the owner adds up its passes' scores, and stops summing at a gate | Reasoned. What is summed by then is lost to the judge, which starts again from nothing. And in a large fleet no owner has more than a pass or two |
+| keep the last few terms of each surveyed tag apart, and sum them later | Reasoned. That would match a central test over a window. But it needs [records that retire](no-retirement.md) |
+
+None was built, so this stays open.
 
 ## What it costs
 

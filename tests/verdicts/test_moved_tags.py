@@ -124,6 +124,17 @@ def test_and_one_that_still_goes_unseen():
     played(mine := seldom_seen(330047)).require_covered(6, tags=mine.tags_at(np.inf))
 
 
+@pytest.mark.long
+@open_bug(MISSED, "each pass is tested alone, and then summed")
+def test_and_one_that_each_pass_shows_a_little_of():
+    rng = np.random.default_rng(seed := 380014)
+    mine = DrawnMine(seed, replace(Trial(100126).rig, sightings_hz=rng.uniform(1.2, 3), hz=5))
+    mine.legs *= 5
+    mine.move_tag(0, rng.uniform(0.04, 0.08) * np.array([np.cos(seed), np.sin(seed)]), 3 * mine.drive_s)
+    mine.work()
+    played(mine).require_covered(6, tags=mine.tags_at(np.inf))
+
+
 def test_one_look_of_a_move_gives_the_log_of_a_false_look():
     """Nothing else depends on the move. The answers are right for the mine in which that look is false."""
     told = played(mine := seldom_seen(340074))
