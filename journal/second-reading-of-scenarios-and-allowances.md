@@ -27,6 +27,14 @@ Where it could, it spoiled an answer on purpose, or set the old code beside the 
 | A sealed sum now joins its place while a robot is away, and its test says so | Read. The new test also holds that the absent robot loses nothing, and the old rule is kept for an earlier life's sum | Agreed |
 | Two seeds of a faint move and one of a dead end left their marked tests | Read. They pass in unmarked tests, and other seeds that fail took their places | Agreed |
 
+## Later changes
+
+| change | what was read or run | verdict |
+| --- | --- | --- |
+| A further shift on many machines (fd7dd510) | Each machine compared only its own robots' new logs with its old ones. We gave two robots on two machines each other's logs of the day before. One machine refuses that. Two took it, **counted it twice,** and a tag's sigma fell from 15.2 to 11.1 mm, with every promise called held | **Mended,** with a test that failed first. Each machine now compares the whole input, so it reads all of a recording once |
+| The audit excuses a true survey that only one false one contradicts | Read. The two worlds do give the same logs. But it also excused frames with a position fix, or with a survey of a whole pose, where something can decide | Agreed on condition that those are left out |
+| Every test that lost or changed a line, up to b948ae95 | Read. Marks were only removed, and no limit or seed was changed | Agreed |
+
 ## As a user
 
 A drawn mine of our own, a table of surveys and a vehicle with keyframes went through the manual's steps. The drawing and the scenario gave the same result or a clear refusal in 74 forms of saving them, and the table in 69 of 72.

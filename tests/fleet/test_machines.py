@@ -163,8 +163,9 @@ def test_a_fleet_that_is_stopped_as_it_settles_is_not_timed_from_its_return(mach
 
 
 def test_shifts_follow_each_other_and_a_wiped_robot_is_fed_its_earlier_one(machines, tmp_path):
-    def shift(day, *options, robots=range(3)):
-        logs = record(tmp_path / f"day-{day}", {r: drive(10 * day + r, steps=20) for r in robots})
+    def shift(day, *options, robots=range(3), seeds=None):
+        drives = {r: drive((seeds or {}).get(r, 10 * day + r), steps=20) for r in robots}
+        logs = record(tmp_path / f"day-{day}", drives)
         options = "--hosts", ",".join(machines.hosts), "--settle", 2, "--speed", 2, *options
         started = [start("run", logs, "--index", index, *options, key=KEY) for index in range(3)]
         return list(map(finish, started))
@@ -176,6 +177,9 @@ def test_shifts_follow_each_other_and_a_wiped_robot_is_fed_its_earlier_one(machi
     outputs = [output for _, output in shift(2, "--from", folders, "--patience", 5, robots=(0, 1, 7))]
 
     assert "was not ready" in outputs[0] and "robot 2 has its disk" in outputs[2]
+    # Robot 0 is given the log that robot 1, on another machine, has taken in.
+    outputs = [output for _, output in shift(4, "--from", folders, "--patience", 5, seeds={0: 11})]
+    assert "was not ready" in outputs[0] and "would count twice" in outputs[1]
     assert before == [(tmp_path / str(index) / "run.json").read_bytes() for index in range(3)]
 
     shutil.rmtree(tmp_path / "1" / "robots" / "1")

@@ -256,9 +256,10 @@ class Succession:
                 return whole.thinned(), None
             return whole.thinned(), repeat_in({robot: Likeness(read_log(log.base))}, {robot: whole})
 
-        found = list(in_parallel(likeness, robots, core_count()))
+        # Of the whole input, since another machine's robot may be given what one here has taken in.
+        found = list(in_parallel(likeness, shift.robots, core_count()))
         old = {robot: log.likeness for robot, log in self._logs.items()}
-        new = {robot: each for robot, (each, _) in zip(robots, found, strict=True)}
+        new = {robot: each for robot, (each, _) in zip(shift.robots, found, strict=True)}
         dimensions = [{each.dimension for each in logs.values()} - {None} for logs in (old, new)]
         if all(dimensions) and dimensions[1] - dimensions[0]:
             raise self._another_mine(shift, "it has another number of dimensions")
