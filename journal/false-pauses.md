@@ -50,3 +50,31 @@ Thirty-six robots at full speed on five cores, with 22 freezes, had nine false p
 | a longer silence for everybody | Every stop that is not announced would wait for it, and no fixed one covers a freeze |
 | hold back only the closures that a pause would promote | The piece is still cut, its state flooded and the map solved. It covers the same gaps |
 | take the promotion back when the path goes on | That is [retirement](no-retirement.md) |
+
+## Two split hours
+
+Eight robots of `underfold` ran for two hours as real processes, with a radio range of 200 m, seed 3 and `--speed max`. The fleet was split in 104 of the 120 minutes.
+The two versions ran side by side, on two cores each, and once. All their processes were frozen every 4.5 real seconds on average, for 0.15 s: 390 times before, and 319 now, since that run ended sooner.
+That is far more often than the 400 robots were held up.
+
+| | false pauses | raw records at minute 15, 30, 60, 90 and 119 | closures promoted after minute 40 | lone raw steps | CPU in the last half hour, ms a robot-second | worst error |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 923 | 75, 166, 285, 325, 386 | 51 | 27 | 40.1 | 0.39 mm |
+| now | 0 | 36, 95, 53, 57, 68 | 0 | 0 | 37.3 | 0.33 mm |
+
+Both kept all five promises. The least sigma was 0.9997 and 1.0004 of an upper bound on the batch's. The raw records include flooded terms, which come and go with the splits: 34 at the end, for 6.
+The three cures were not measured apart, but each has a test in `test_false_pauses.py`.
+
+## What still promotes closures
+
+These are the 400 robots' promotions from minute 60 to 158, by where they lay.
+
+| | closures | now |
+| --- | --- | --- |
+| sound path | 243 | All but about 13 came of a pause, or of the raw step that one had left |
+| short stretches that had failed by where they were cut | 106 | Most such stretches are [halved and summed](old-ground.md) |
+| path of two robots from minutes 6 to 11, when their map was probably too loose | 92 | unchanged |
+| path left raw by the restart of one machine | 20 | unchanged |
+
+So about a quarter is left. Each closure picks one of ever more passes, so those grow with the logarithm of the shift. They end only if raw path can be summed later.
+A real pause still promotes the closures in its last poses, as does a post that is over 4.5 s late for the client's own reasons.
