@@ -51,3 +51,30 @@ The goal is still missed, and by more: **the fleet takes 12 to 75 times iSAM2's 
 
 Against a batch each second, the longest shift takes 2.8 times as much, where it took 1.4. iSAM2 ran a little faster than before, so the machine's speed alone doesn't explain the fleet's rise, though a robot that mostly sleeps suffers more from cold caches.
 The two commits were not run in turns, and the rise was not traced. A small map is [solved every 10 s](fewer-steps.md#what-stands-in-the-way), and the savings in steps apply only to fleets of over 32. The 400 robots were not run beside iSAM2 again.
+
+## Where the rise came from
+
+The rise is real, and it is in the engine. These are 25 robots for 180 s with one seed, two runs at a time on three cores of a busy machine.
+
+| | µs a measurement | robots' CPU, s |
+| --- | --- | --- |
+| 3dc33f8 | 265, 273, 283 | 65, 67, 69 |
+| 88fcbdfe | 647, 673, 660 | 174, 186, 182 |
+| that, with 30 s in place of 10 between a small map's unasked solves | 603, 609 | 160, 165 |
+
+In one sampled run of each, the event loop had as many samples as before, and the engine's thread five times as many. Samples include waits for a core, so only their shares count.
+
+| the engine's thread now | share |
+| --- | --- |
+| **drafting the unshared path, for a solve:** unasked, 18%; for a query, 8% | 27% |
+| the rest of those solves | 18% |
+| screening, calibrating and summing the pieces that it issues | 15% |
+| closures | 8% |
+| own poses for queries, and sweeps | 9% |
+| all else | 23% |
+
+A piece is now screened for misreads, leaps and moved tags, and its sensors are calibrated, which takes many fits. A solve does all that again for the path that is not yet shared, so that an answer is what the neighbours would hold.
+A small fleet solves more often than it issues a piece, and so pays for its path nearly three times. A map of 400 robots is solved unasked every two or three minutes, and the drafts matter little there.
+
+Rarer solves gain only 8%, probably since the solves that judge new ground take their place, and a status would be 20 s later with a conflict. That was not kept. A lighter screening for drafts would let a misread into answers.
+Steady odometry now skips the search for leaps, which can't find one there; that was 1.6% of the thread's samples. Nothing in sight brings back the old cost, and that missed the goal too.

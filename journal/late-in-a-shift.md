@@ -34,10 +34,39 @@ My first version stored one bit, for a sound calibration. But a young path is se
 
 When one closure left the evidence, the forces of all blocks were thrown away, which is 0.7 s at hour 6. Now only those go that it bore on.
 
+## From the last news to the answer
+
+In [the first whole shift of 400](borrowed-machines.md#the-whole-shift-on-fifty-machines) most robots answered at 30 to 33 s. Two groups showed where the time went.
+The 13 that had given a snapshot before were mostly 1 to 3 s ahead of the others on their machines, and the 8 that had restarted a quarter of an hour earlier were up to 5 s behind. So cold caches cost about as much as the solve.
+That run's segments also lacked their calibrations, which explains much of the second group.
+
+Each row is the minute-158 disk after a restart, from the choice of evidence to the end of the first snapshot. The three versions ran at once, three times, on a busy machine. Every snapshot had the same bytes.
+
+| | all, ms | of which the snapshot |
+| --- | --- | --- |
+| before | 1,660, 1,230, 1,640 | 610, 480, 590 |
+| Steps and answers share one cache of the closures' forces. Answers had their own, so a first snapshot solved the whole path's again | 1,380, 1,150, 1,620 | 480, 410, 530 |
+| **That, and a robot that is only waiting for its peers lays out its sums and sweeps its path** | **1,160, 900, 990** | 250, 220, 230 |
+
+The second row understates the shared cache, since this robot had just started, and its steps had solved only part of the path. In the third, 280 to 360 ms are spent while it waits, in steps of about 100 ms, so that letters are not held up.
+It does that for 30 s after a pause, and only if its path is longer than one sweep, which is 43 minutes. In a short shift the cores are full at that moment, and there is little to prepare. Neither change was timed by itself in a fleet.
+
+| considered | why not |
+| --- | --- |
+| Solving while it waits | Any later increment makes that solve useless, and it holds up letters and sums for 2 s. It gains only if the last thing to come is a mere word |
+| Putting a snapshot off until the robot is done | No step runs during a snapshot, and one robot on a starved machine was so blocked from 18 to 23 s. But a user in a heal should not wait for its end |
+| Answering from a forked copy | The copy would share scratch files and databases with a robot that goes on writing them |
+| Larger writes to the socket | I expected 220 writes, each waiting for the interpreter, to cost seconds. Beside a solve, 5 MB took 13 to 32 ms, and 4 alone |
+| Fewer collections | The sampler blamed them, but its own allocations had set them off. A solve has at most one, of 7 to 23 ms |
+
+What is left is the solve, at about 0.5 s on that disk, and a snapshot's refits, which need the belief.
+
 ## A start
 
 At hour 6 a start read some thousands of single closures from the log, and each read fetched 32 batches and decoded one whole. It now fetches one, and decodes one measurement. That start went from 3.9 and 4.4 s to 3.2 and 3.4, where the aim is 3.
 The rest is decoding the sums' accounts and the raw records. Its first step then takes 6 s more, half of it for those closures.
+
+Two more cuts took out 0.25 s by the profile: lists of a sum's first body that nobody read, and a lookup of the log's real path for each read. The clock can't show them: 3.1, 3.4 and 3.7 s before, and 3.1, 3.4 and 3.4 after.
 
 ## What is left
 
