@@ -122,7 +122,7 @@ It took those two, and four remainders of the second pass. All are of way 1, at 
 | pose, among many robots | 1 | a neighbour's turn, if both witnesses are gone too | [bug](bugs/bug-path-outruns-its-report.md) |
 | a long dead end | 1 in part | Fresh seeds were up to 46 mm off, for a cause that is mended. **Open:** 2 of 48, by 12 and 14 mm | [bug](bugs/bug-long-dead-end.md) |
 | survey | none | **open,** and worse on known ground than had been thought | [nudges](nudged-tags.md#no-odds-mend-the-rest) |
-| a move with one look; a roll on a straight drive | 3, as R and S had ruled | They have moved from the known issues to the limits, with their figures | [limits](limits.md) |
+| a move with one look; a roll on a straight drive | 3, as R and S had ruled, and another model has checked again | They have moved from the known issues to the limits, with their figures | [limits](limits.md) |
 | level | none | **open.** It needs conditionals that name their closures | [bug](bugs/bug-level-a-little-low.md) |
 
 Two tests that run only with `-m long` had been mended unnoticed: a slightly wrong tag size in 3D, and the work of a biased gyro, which is now 4.3 times the usual.
