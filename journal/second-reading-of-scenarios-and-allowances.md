@@ -32,7 +32,9 @@ Where it could, it spoiled an answer on purpose, or set the old code beside the 
 | change | what was read or run | verdict |
 | --- | --- | --- |
 | A further shift on many machines (fd7dd510) | Each machine compared only its own robots' new logs with its old ones. We gave two robots on two machines each other's logs of the day before. One machine refuses that. Two took it, **counted it twice,** and a tag's sigma fell from 15.2 to 11.1 mm, with every promise called held | **Mended,** with a test that failed first. Each machine now compares the whole input, so it reads all of a recording once |
-| The audit excuses a true survey that only one false one contradicts | Read. The two worlds do give the same logs. But it also excused frames with a position fix, or with a survey of a whole pose, where something can decide | Agreed on condition that those are left out |
+| The audit excuses a true survey that only one false one contradicts | Read. The two worlds do give the same logs. But it also excused frames with a position fix, or with a survey of a whole pose, where something can decide | **Agreed after a change** (1f857172), which leaves those out. That robots reject both is a known issue |
+| A camera's roll on a straight drive is a limit (ba303eab) | Read. Its test builds two mines whose logs are equal to 10⁻⁹, and 0.6.0 had the same limit | Agreed |
+| So is a move that one look shows | Read. 0.6.0 had that exception too, and no solver can tell which place is right | Agreed, with a reservation. Error bars *could* cover both places, at the price of widening a tag after any last false look. So that part is a choice |
 | Every test that lost or changed a line, up to b948ae95 | Read. Marks were only removed, and no limit or seed was changed | Agreed |
 
 ## As a user
