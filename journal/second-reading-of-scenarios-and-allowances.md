@@ -10,7 +10,7 @@ Where it could, it spoiled an answer on purpose, or set the old code beside the 
 | change | what was run | verdict |
 | --- | --- | --- |
 | The audit allows wide error bars after a narrow vote among a tag's rotations (29752575) | We widened a robot's own answers by 2 to 1,000 times, in ten cases. The promise has that conflict only where no other surveyed tag is in the frame, but the audit did not ask. In 3D with two tags and no conflict, **100 and 1,000 times passed**. Without the allowance, twice fails | **Refused, and agreed after a change** (67f86ef9), which counts the tags of each frame. A true narrow vote passes at 5 times its width, and fails at 20 |
-| `dense-closures` has 10,000 closures a minute for 30 s, where it had 1,200 for 120 s (6cb1669c) | We counted the pairs of robots that have closures, on three seeds. Of 66, there were **6 to 13, where there had been 35 to 43**. The figure of the three failures had its robots drive in pairs, so it had six ladders, and no closure between them | **Refused.** The brief's failure is dense *cycles*. The mine is now 100 m long, which gives 25 to 46 pairs on 20 seeds, and the figure's is 40 m, with 24 to 33. All five promises held in three such runs, at the first try |
+| `dense-closures` has 10,000 closures a minute for 30 s, where it had 1,200 for 120 s (6cb1669c) | We counted the pairs of robots that have closures, on three seeds. Of 66, there were **6 to 13, where there had been 35 to 43**. The figure of the three failures had its robots drive in pairs, so it had six ladders, and no closure between them | **Refused.** The brief's failure is dense *cycles*. The mine is now 100 m long, which gives 25 to 46 pairs on 20 seeds, and the figure's is 40 m, with 24 to 33. All five promises held in its 20 runs and in three others, at the first try. It costs 7.9 s of CPU a robot, for 5.4. It also flatters us less: `loopy` covers 67% of the truth in so short a mine, where it covered 25% |
 | A true closure to a distant robot may be rejected, if that robot would have had to move at over 20 m/s | An [earlier reading](second-reading-of-drives-and-states.md) accepted it for speed. But it stood on the page of limits "that no design could lift", and release 0.6.0 kept those closures. `limits.md` has no proof for it | **Refused as a limit.** The promise is again that of 0.6.0, and the rule is a known issue |
 | The test of quick answers skips the width while a peer's news is unsolved (c6f908cc) | On its three seeds and 13 fresh ones, it skipped 74 of 1,433 comparisons. Four of those were narrower than the solve, down to 0.03 times. In each, that news had brought a dispute or a conflict, which the manual allows | **Agreed after a change.** It now excuses only a disputed tag or a conflict. Its stretches are at most a second long, so longer ones rest on [the outside check](outsiders-check.md) |
 
