@@ -56,6 +56,15 @@ def test_scattered_misreadings_of_one_id_are_no_track(read_as):
     )
 
 
+def test_a_misreading_at_the_last_pose_goes_though_its_tag_has_had_only_two_looks():
+    log = with_prior(2, drive(2, 400, spacing_m=4.0))
+    seen = [m for m in log if isinstance(m, Sighting)]
+    newest = max(m.landmark for m in seen)
+    third = [m for m in seen if m.landmark == newest][2]
+    seq = misread(log, third.pose, newest, 40)
+    assert_only_rejected(Table({0: log[: seq + 1]}).rest().snapshot(0), 0, [seq])
+
+
 def test_scattered_false_sightings_at_one_spot_are_no_twin():
     log = drive(2, 300, spacing_m=4.0)
     for pose in 150, 190, 230:

@@ -189,6 +189,7 @@ def _hosts(points: Floats, variances: Floats, looks: Ints, tracks: Ints, glimpse
             elif variance < OTHER_SPOT_M**2:  # A rougher sighting has no spot.
                 counts[tracks[other]] += square < min(reach[tracks[other]] * variance, OTHER_SPOT_M**2)
         own, counts[tracks[row]] = counts[tracks[row]], 0
-        if counts.max() >= (SHORTEST_TRACK if glimpsed[row] else _RARER * own):
+        # Where a path ends, the tracked tag may have come into view only two looks ago.
+        if counts.max() >= (min(SHORTEST_TRACK, own + 1) if glimpsed[row] else _RARER * own):
             out[row] = counts.argmax()
     return out
