@@ -124,6 +124,7 @@ CASES = {
         options=("--speed", "max", "--real-time", "30"),
     ),
     "deep": Case("a real mine in 3D, with 100 vehicles at work and fixed radios", scenario="deep"),
+    "1000": Case("1,000 robots in 150 km", {"robots": "1000"}),
     "2000": Case("2,000 robots in 300 km, for 10 minutes", {"robots": "2000", "duration_s": "600"}),
 }
 

@@ -31,7 +31,7 @@ from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.local.minutes import Minutes
 from driftmap.fleet.local.pacing import Gauge
 from driftmap.fleet.local.usage import Meter, cpu_s_of
-from driftmap.fleet.record import MachineRecord
+from driftmap.fleet.record import BEHIND_S, MachineRecord
 from driftmap.fleet.roll import Harm, Stage
 from driftmap.fleet.tasks import background
 from driftmap.formats import DataSet
@@ -42,7 +42,6 @@ from driftmap.system.clock import Pace
 PageServer = Callable[[Machine, aiohttp.ClientSession], contextlib.AbstractAsyncContextManager[str]]
 
 TICK_S = 0.05
-BEHIND_S = 3.0  # A feed that lags more than this is worth a mention.
 WHOLE_PATHS_LIMIT = 1_000_000  # Beyond this many measurements on a machine, only every 20th pose is saved.
 
 
@@ -98,11 +97,7 @@ class Course:
             await self._reach(Stage.ANSWERED)
             await self._probe(asker, record)
             record.failures += [first_of(watch.refusals)] if watch.refusals else []
-            if watch.backlog_s > BEHIND_S:
-                record.notes.append(
-                    f"when the measurements stopped, an engine was {watch.backlog_s:.0f} s behind them: "
-                    "the machine was too busy"
-                )
+            record.backlog_s, record.feed_lag_s = watch.backlog_s, self._feeding.worst_lag_s
             self._control.record = record
             await self._reach(Stage.RECORDED)
             await self._minutes.fetch(session)
@@ -343,8 +338,6 @@ class Course:
             record.notes.append(
                 f"the shift was finished at {self._machine.end_s:,.0f} of its {duration_s:,.0f} s"
             )
-        if (lag_s := self._feeding.worst_lag_s) > BEHIND_S:
-            record.notes.append(f"the feed fell up to {lag_s:.0f} s behind: the machine was too busy")
         record.failures = [*self._crew.failures(), *self._feeding.failures.values()]
 
     async def _reach(self, stage: Stage) -> None:

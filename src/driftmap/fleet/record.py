@@ -1,10 +1,13 @@
 """What one machine saw of a run, in a form that can be sent to the machine that writes the report."""
 
+from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
 
 from driftmap.audit.observed import ReadBack, Stop, Usage
+
+BEHIND_S = 3.0  # A feed or an engine that lags more than this is worth a mention.
 
 
 class Sample(msgspec.Struct, frozen=True):
@@ -68,6 +71,8 @@ class MachineRecord(msgspec.Struct):
     usage: dict[int, Usage] = {}
     overhead_cpu_s: dict[str, float] = {}  # By the kind of process.
     latencies_s: dict[str, list[float]] = {}
+    backlog_s: float = 0.0  # The most that an engine was behind, once the measurements had stopped.
+    feed_lag_s: float = 0.0
     failures: list[str] = []
     notes: list[str] = []
 
@@ -76,3 +81,15 @@ class MachineRecord(msgspec.Struct):
         beside = (each.snapshot for each in self.planner_samples)
         isolated = (sample for pair in self.isolations for sample in pair)
         return {*self.answers, *self.timed, *self.trajectories, *repeated, *beside, *isolated}
+
+
+def notes_of(records: Sequence[MachineRecord]) -> Iterator[str]:
+    """Machines that were too busy share a note, which gives the worst of them."""
+    yield from (note for record in records for note in record.notes)
+    for what, lags_s in (
+        ("the feed fell up to {:.0f} s behind", [x.feed_lag_s for x in records]),
+        ("when the measurements stopped, an engine was {:.0f} s behind them", [x.backlog_s for x in records]),
+    ):
+        if count := sum(lag_s > BEHIND_S for lag_s in lags_s):
+            who = f"{count} of {len(records)} machines {'were' if count > 1 else 'was'}"
+            yield f"{what.format(max(lags_s))}: {who if records[1:] else 'the machine was'} too busy"

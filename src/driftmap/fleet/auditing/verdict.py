@@ -29,7 +29,7 @@ from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.folders.shifts import FurtherShift, earlier_seqs, today
 from driftmap.fleet.local.machine import Assignment
 from driftmap.fleet.progress import Progress
-from driftmap.fleet.record import MachineRecord, Sample
+from driftmap.fleet.record import MachineRecord, Sample, notes_of
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
 from driftmap.model.beliefs import Estimates
@@ -249,7 +249,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         latencies_s={name: values for name, values in latencies_s.items() if values},
         settings=_settings(job, records, finish_s),
         failures=[failure for record in records for failure in record.failures],
-        notes=list(dict.fromkeys([*getattr(source, "notes", ()), *(n for r in records for n in r.notes)])),
+        notes=list(dict.fromkeys([*getattr(source, "notes", ()), *notes_of(records)])),
         stations=stations_of(source),
         paths=partial(_path_of, shelf, records),
         legs_of=legs_of,
