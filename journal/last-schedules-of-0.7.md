@@ -10,6 +10,7 @@ Five seeds of the fault search were known to fail and had not been traced, and f
 | 7700036, with tags' whole poses | a `protection_m` of 1.1 mm, where the batch has none | The prior that a rotation gives has a made-up sigma of 900 m on its position. Two dozen of those "check" a survey against a fault of a kilometre, and that fault's rounding was the millimetre. In the mine's frame the level was finite, and should have been null | The level leaves that information out |
 | 7700028, with no priors | a true survey was rejected | The judge, and with whole poses the robots too | [the judge is mended](#one-survey-against-one) |
 | 53100075, and 7700028 with ranges and bearings | a `protection_m` of 0.80 mm for 0.90, and 0.07 for 0.20 | Not closures: the batch gives the same without them. We take it to be [the sums' small errors](protection-levels.md#small-levels-still-open), and did not show that | [a margin](#small-levels) |
+| 53400026 and 53400034, with whole poses and no priors, of 35 such | after a lost archive or an old disk, a placed vehicle was back in a local frame | Once rotations have placed a path it is summed. Only raw path counted as naming the tag, so lost rotations were never flooded again | Sums in a local frame count too, for their owner's newest 4,096 measurements in them |
 | 53100212 | poses 1.2 times too wide, beside a moved tag | The cover for wheels that may have slipped instead, which the audit doesn't allow for | open |
 | 5531014 | sigmas of 2.6 km | Two causes | [one is fixed](#a-path-that-may-swing) |
 

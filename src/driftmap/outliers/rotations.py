@@ -11,7 +11,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from driftmap.gaussian.factor import MINE, Claim, Factor, PoseKey
+from driftmap.gaussian.factor import MINE, Claim, Factor, Kind, PoseKey
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints
 from driftmap.geometry import Group
@@ -41,9 +41,8 @@ def with_rotations(
     if not (surveys := _surveys(plain) if any(claim.rotation for claim in problem.claims) else {}):
         return plain, refuted
     hinges, offered = defaultdict[Hinge, list[Claim]](list), defaultdict[Hinge, list[Claim]](list)
-    for claim, frame, tags in _local(
-        plain, [x for x, state in plain.inliers.standing.items() if state == IN]
-    ):
+    kept = [x for x, state in plain.inliers.standing.items() if state == IN]
+    for claim, frame, tags in *_local(plain, kept), *_local_sums(plain):
         for tag in surveys.keys() & tags:
             hinges[frame, tag].append(claim)
     for claim, frame, _ in _local(plain, sorted(rotations, key=lambda claim: claim.name)):
@@ -92,6 +91,15 @@ def _local(selection: Selection, claims: Sequence[Claim]) -> Iterator[tuple[Clai
     for claim in claims:
         if (factor := claim.factor) and (frame := int(frames[nodes.get(factor.anchor, 0)])) > 0:
             yield claim, frame, factor.landmarks
+
+
+def _local_sums(selection: Selection) -> Iterator[tuple[Claim, int, list[int]]]:
+    """The same for sums. Path that rotations had placed is summed, and those may since have been lost."""
+    solution, problem = selection.solution, selection.solution.problem
+    frames = selection.inliers.frames[problem.anchor]
+    for at in np.flatnonzero(problem.of_kind(Kind.SUM) & solution.inside & (frames > 0)).tolist():
+        if body := (claim := problem.claims[at]).body:
+            yield claim, int(frames[at]), body.landmarks.tolist()
 
 
 def _priors(

@@ -1,5 +1,6 @@
 """One tag places a vehicle, if its sightings and its survey give its whole pose."""
 
+import dataclasses
 import json
 import random
 
@@ -18,6 +19,8 @@ from driftmap.model.measurements import PosePrior, Survey
 from driftmap.robot.queries import RobotsQuery
 from driftmap.virtual.questions import ask, planner_queries
 from driftmap.virtual.run import simulate
+from driftmap.virtual.trial import Case, Trial, case_for
+from driftmap.virtual.worlds import world_for
 from tests.engines.clustered.fleet.table import Table, demo, renumbered
 from tests.engines.clustered.fleet.tag_poses import HZ, Bay
 
@@ -227,3 +230,11 @@ def test_looks_at_a_tag_do_not_check_its_survey(dim):
     joint = table.rest().engine(0).joint([0], [], None)
     assert len(table.snapshot(0).evidence.rotations) > 30
     assert np.isinf(joint.each(np.array([0])).protection_m).all()
+
+
+def test_rotations_that_went_with_an_archive_are_found_again_in_summed_path():
+    world = world_for(53400026)
+    alone = {"control.priors": 0.0, "control.survey": "one", "tags.model": "pose"}
+    case = Case(dataclasses.replace(world, settings=world.settings | alone), case_for(world.seed).episodes)
+    violation = Trial(case, "clustered").run().violation
+    assert violation is None, str(violation)

@@ -1,7 +1,7 @@
 """Which rotations of its sightings a robot floods: a few, and only while positions leave it in a local frame.
 
-Such path is raw, so the rotations are fewer than its records. Each is a record that covers no seq, since the
-sighting's position is in a piece as any other is.
+Such path is mostly raw, so the rotations are fewer than its records. Each is a record that covers no seq,
+since the sighting's position is in a piece as any other is.
 """
 
 from collections.abc import Iterator
@@ -23,8 +23,10 @@ _SEARCHED = 4096  # The newest measurements of the path that names the tag.
 
 def due(path: Path, choice: Choice, belief: Belief) -> Iterator[tuple[int, Draft]]:
     """Each with its pose."""
+    claims = choice.claims().values() if belief.hinges else ()
+    said = {claim.name[2] for claim in claims if claim.rotation and claim.name[0] == path.robot}
     for tag, naming, held in belief.hinges:
-        rows = choice.in_use_by(claim for claim in naming if claim.name[0] == path.robot)
+        rows = choice.in_use_by(naming)
         seqs = numbers_in(merged(rows[rows[:, 0] == path.robot, 1:])) if len(rows) else np.empty(0, np.int64)
         own = [claim.name[2] for claim in held if claim.name[0] == path.robot]
         seqs = seqs[(seqs > max(own, default=-1)) & (seqs <= path.last_seq)][-_SEARCHED:]
@@ -37,7 +39,8 @@ def due(path: Path, choice: Choice, belief: Belief) -> Iterator[tuple[int, Draft
                 is_due = count < FIRST_LOOKS or abs(m.t - last_s) >= gap_s
                 if is_due and (draft := singles.rotation_draft(path.group, m)):
                     count, last_s = count + 1, m.t
-                    yield m.pose, draft
+                    if m.seq not in said:  # Or else its pose is in another frame, or in none yet.
+                        yield m.pose, draft
 
 
 def wanting(robot: int, belief: Belief) -> list[int]:
