@@ -78,6 +78,10 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 - [What borrowed machines were asked, and eight hours of 80 robots](borrowed-machines.md)
 - [What still grew on known ground](old-ground.md)
 - [What a robot holds and does late in a shift](late-in-a-shift.md)
+- [False pauses, which made old ground promote closures](false-pauses.md)
+- [The last word of a heal](last-word.md)
+- [A further shift on many machines](shifts-on-many-machines.md)
+- [A mine of 300 km, and 2,000 robots](a-larger-mine.md)
 
 ## Lost disks, clocks and upgrades
 
@@ -168,6 +172,7 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 
 ## Processes and their costs
 
+- [How far each cost is from its limit](roofline.md)
 - [How a fleet's processes are arranged](fleet-processes.md)
 - [Coordinating many machines](many-machines.md)
 - [HTTP on aiohttp alone, and what callers may hold](callers.md)
@@ -218,6 +223,10 @@ taken. [Limits](limits.md) has what no design could lift, [leads](leads.md) what
 
 ## Checking, and the code itself
 
+- [A second reading of the scenarios, the audit's allowances and the promises](second-reading-of-scenarios-and-allowances.md)
+- [The schedules that still failed in 0.7](last-schedules-of-0.7.md)
+- [Why the source is 8,000 lines over its cap](size-of-the-source.md)
+- [The switches that are off by default](switches.md)
 - [The known losses and wrong answers of 0.6.0, row by row](known-bugs-of-0.6.md), with the second readings of the [losses](second-reading-of-losses.md) and the [error bars](second-reading-of-error-bars.md)
 - Later second readings: of [sensors and solves](second-reading-of-sensors-and-solves.md), [drives and states](second-reading-of-drives-and-states.md), [clocks and steps](second-reading-of-clocks-and-steps.md), and [the rest](second-reading-of-the-rest.md)
 - [A robot's test of its sensors is as sharp as a central one](as-sharp-as-the-oracle.md)
