@@ -87,3 +87,7 @@ def test_rejections_by_the_second_drive_fall_with_it_though_they_had_yet_to_be_s
 @pytest.mark.long
 def test_a_bias_that_the_fleets_evidence_refutes_widens_no_peers_poses():
     assert violation_of(53200018) is None
+
+
+def test_poses_at_a_backups_end_are_left_out_while_a_retained_piece_goes_on_beyond_them():
+    assert violation_of(53200114) is None
