@@ -11,6 +11,10 @@ Five seeds of the fault search were known to fail and had not been traced, and f
 | 7700028, with no priors | a true survey was rejected | The judge, and with whole poses the robots too | [the judge is mended](#one-survey-against-one) |
 | 53100075, and 7700028 with ranges and bearings | a `protection_m` of 0.80 mm for 0.90, and 0.07 for 0.20 | Not closures: the batch gives the same without them. We take it to be [the sums' small errors](protection-levels.md#small-levels-still-open), and did not show that | [a margin](#small-levels) |
 | 53400026 and 53400034, with whole poses and no priors, of 35 such | after a lost archive or an old disk, a placed vehicle was back in a local frame | Once rotations have placed a path it is summed. Only raw path counted as naming the tag, so lost rotations were never flooded again | Sums in a local frame count too, for their owner's newest 4,096 measurements in them |
+| 53200114 of `new-drives` | a pose 8.8 mm and 1.27 mrad off | The backup ended inside a raw piece. The new life issued that piece shorter, but beliefs kept the longer one, whose rest pulls on the last poses. Only the life's own pieces were asked whether they go on beyond the log | The evidence in use is asked, so those poses are left out as on any old disk |
+| 53200115 of `new-drives` | a closure to a pose near the backup's end left a belief for 2.5 s, when the new drive was cast out | It fails from 8ab7ef88 on, which changes what counts as a pause. The cause is not traced | open |
+| 53100617 | 32 true steps after a slip were rejected | Not traced. It fails at 59651346 too, with no fault | open |
+| 53100610 | a `protection_m` of 4.41 mm for 4.53 | Not traced. It fails at 59651346 too | open |
 | 53100212 | poses 1.2 times too wide, beside a moved tag | The cover for wheels that may have slipped instead, which the audit doesn't allow for | open |
 | 5531014 | sigmas of 2.6 km | Two causes | [one is fixed](#a-path-that-may-swing) |
 
