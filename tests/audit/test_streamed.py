@@ -14,7 +14,7 @@ from driftmap.audit.report import audit
 from driftmap.audit.solving.problem import MINE
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import DeskError, LocalDesks, ask
-from driftmap.audit.streamed.requests import Dating, Summarising
+from driftmap.audit.streamed.requests import Comparing, Dating, Summarising, request_from
 from driftmap.formats import open_source
 from tests.audit.worlds import World, gallery, perfect_answers, spoiled, widened
 
@@ -218,3 +218,26 @@ def test_the_truth_of_a_large_run_is_made_at_the_desks_and_only_for_the_solved_p
         true = truth.of(part, robot, solution)
         assert np.isfinite(true[0]).all()
         np.testing.assert_array_equal(true, whole.of(part, robot, solution))
+
+
+def test_wide_answers_cost_a_few_copies_of_the_calibration_and_not_one_for_each_robot():
+    settings = {"duration_s": 10, "noise.odometry_scale": 1.02}
+    shift, sizes = open_source("underfold", robots=16, overrides=settings), []
+    evidence = everything(shift.measurements, shift.robots, shift.truth().false)
+    answers = perfect_answers(shift.measurements, evidence, shift.robots)
+    answers = [widened(answer, 3.0) for answer in answers]
+
+    class Metered(LocalDesks):
+        def exchange(self, parcels):
+            if isinstance(request_from(parcels[0][1]), Comparing):
+                sizes.append(sum(len(request) for _, request in parcels))
+            return super().exchange(parcels)
+
+    desks = Metered(Desk(shift.measurements, shift.truth), 1)
+    auditor = Auditor(shift.measurements, limits=DIRECT, desks=desks)
+    findings = auditor.examine_alike(answers, final=True)
+    without, with_errors = sizes
+    assert 0 < with_errors - without < 3 * auditor.solution(answers[0]).errors.nbytes
+    for found, plain in zip(findings, Auditor(shift.measurements).examine_alike(answers), strict=True):
+        excess = np.median(plain.excesses["landmark"])
+        assert np.median(found.excesses["landmark"]) == pytest.approx(excess, rel=1e-3) and excess < 2.9

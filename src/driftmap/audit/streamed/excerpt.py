@@ -66,6 +66,7 @@ def excerpt_of(overview: Overview, request: Comparing, columns: Columns | None) 
         own = own_columns.pull(False, moves, rows) if own_columns else common[:0]
         return merged(common, own)
 
+    moves = request.errors
     crosses = {int(np.searchsorted(numbers, at)): followed(*both) for at, both in request.crosses.items()}
     return Excerpt(
         group,
@@ -81,5 +82,5 @@ def excerpt_of(overview: Overview, request: Comparing, columns: Columns | None) 
         crosses,
         np.searchsorted(numbers, posts.variables),
         Sharp(overview.bounds_only, {(v, at): (x, is_exact) for v, at, x, is_exact in overview.sharp}),
-        errors=followed(*request.errors) if request.errors else None,
+        errors=None if overview.errors is None or moves is None else followed(overview.errors, moves),
     )

@@ -159,6 +159,7 @@ class Overview(Request[None]):
     held: Ints  # Rows of an origin's label and a landmark's place in `landmark_ids`.
     marginals: Floats  # Of the poses and then the landmarks, as in `crosses` below.
     sharp: list[tuple[int, int, Floats, bool]]  # The keys and values of `Sharp.solved`.
+    errors: Floats | None = None  # A posterior's. They are as large as the map, so no robot has a copy.
 
 
 class Comparing(Request[Finding]):
@@ -169,7 +170,7 @@ class Comparing(Request[Finding]):
     inverse: Floats  # The covariance at each entry of the robot's Schur complement.
     # By origin: its covariance with the overview's variables, and with the robot's shared columns.
     crosses: dict[int, tuple[Floats, Floats]]
-    errors: tuple[Floats, Floats] | None = None  # A posterior's, likewise.
+    errors: Floats | None = None  # A posterior's, by the robot's shared columns.
 
 
 AnyRequest = (

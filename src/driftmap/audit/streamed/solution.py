@@ -180,6 +180,7 @@ class StreamedSolution(Solution):
             held=self.ties.landmarks_held(),
             marginals=self.marginals[common],
             sharp=[(*pair, *found) for pair, found in self.sharp.solved.items()],
+            errors=None if self.errors is None else self.errors[common],
         )
         ask(self.desks, [overview])
         return ask(self.desks, (self._comparing(snapshot, common, final) for snapshot in snapshots))
@@ -195,9 +196,7 @@ class StreamedSolution(Solution):
                 )
         own = variables.first_pose.get(robot, 0) + np.arange(len(variables.pose_ids.get(robot, ())))
         count, inverse = variables.pose_count(robot), self.spread.inverse_for(robot)
-        errors = None
-        if self.errors is not None:
-            errors = self.errors[common], self.spread.on_columns_of(robot, self.errors)
+        errors = None if self.errors is None else self.spread.on_columns_of(robot, self.errors)
         return Comparing(robot, body_of(snapshot), final, count, self._poses(own), inverse, crosses, errors)
 
     def _poses(self, variables: Ints) -> Poses:
