@@ -33,6 +33,26 @@ A robot says `Done` from 2 s after its pause, even with terms on their way. The 
 In the last two rows the last robot settles within 0.3 s of the end of its own download, which is the floor. The changes were not timed one by one.
 The price is records: seed 2 ends with 80 flooded terms, where it had none. Its solve took 36 ms for 43, so they cost nothing that shows. With the rule forced on for fleets of any size, 120 schedules of the fault search had no violation.
 
+## With 400 real robots
+
+One run each, on 32 idle cores, by `python -m benchmarks.full_size run CASE --seed N --set duration_s=D`. The shifts are shorter than the cases' own 900 s, so most of the map was made apart.
+The second row has other changes too, among them a cheaper last answer.
+
+| case, seed, shift | commit | settled: median, 90%, last, s | the tightest cut is busy, s | promises |
+| --- | --- | --- | --- | --- |
+| `halves`, 71529, 305 s | 59651346 | 38.2, 39.9, 41.1 | 33.3 | 4 broken |
+| the same | 8b0c41c0 | 27.3, 30.8, **38.3** | 31.7 | 4 broken |
+| `one-returns`, 71531, 400 s | 8b0c41c0 | 19.7, 21.2, 21.5 | 7.8 | all held |
+| `halves-cut-killed`, 71532, 400 s | 8b0c41c0 | 35.0, 36.0, **36.4** | 28.3 | 4 broken |
+| `20-fragments`, 71530, 400 s | 8b0c41c0, 5ba6089a | not measured | | no verdict |
+
+In the halves the fleet no longer waits for its slowest robots, but those still miss the 30 s: their cut alone is busy for longer. With a robot killed, nearly all still settle together and late, so some gate remains there. That run was not traced.
+
+`20-fragments` was stopped twice by my own limit on the run, at 850 and at 585 s. The second run's log shows that the audit had begun at 535 s, and was solving a batch every 10 s for four or five answers each.
+So the first was probably still auditing. With 60 robots, for 330 s, the case settled in 18.1 s and kept every promise.
+
+A plain `underfold` of 150 s (seed 70913) had taken 28.5 s, with one cut busy for 24.4. That was no waste after the stop: one robot had been alone from the start until about 5 s before it, and fetched the whole map over one link.
+
 ## Wrong guesses, and what lost
 
 - **Restarted robots.** They leave a stranger's letters unread until they are in sync, and eight had restarted. I had the remedy written when the world's links showed that each had been in one group with all 399 since. It was dropped, since it weakens a guard.
