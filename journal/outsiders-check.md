@@ -140,6 +140,18 @@ With 16 robots in 2D (seed 5), no check failed, and all 42 planted faults were f
 After the restart each robot took in 880 kB of new records and 5 kB of sums. The busiest links carried 450 to 530 kB, which takes 45 to 50 s. Pins' conditionals are 77% of the archive's bytes: 3,396 of 300 bytes each.
 Nearly all of the 1,792 closures were promoted, 95% of them as too strong, at about 650 bytes each. So no timer is at fault. It is the cost of [promotion](promotion.md) in 3D, among tags that are 6 m apart.
 
+The earlier folders of 0.5.0 and 0.6.0 were made by those releases' code, but stamped with this release's number, so the path for an older run's folder went untested. These were made again with their own numbers.
+
+| what | commit | result |
+| --- | --- | --- |
+| The three disks | b7e59bb7 | The same evidence and rejections as 0.6.0 gives, and the same tags and poses to 10⁻⁸ mm |
+| Eight killed robots of each release | b7e59bb7 | None of about 35,000 measurements was lost, and a further shift from each folder passed its audit |
+| The programs in 0.6.0's manual | f97c6e7a | All ran, with the same omissions. But **`driftmap search --schedules 20` found a wrong mean,** and exited with 1 |
+| The demo from a wheel and from git | | Not run again |
+
+That is seed 11, where robot 0 has a glimpsed tag 29 mm from the batch of its own evidence. It needs three wipes, a partition and a slow engine. It passes at 59651346, 235d6f78 and 8ab7ef88, and fails at f97c6e7a and 4c12ad90.
+Whether a change between those caused it, or only changed the schedule's course, is not known.
+
 ## What it doesn't check
 
 Of the brief's three failures, its links flap as often, but it has only 700 closures a minute, and its longest split is two minutes. The scenarios `dense-closures` and `rejoin` have the other two, under the audit. One run can't show a coverage of 95%, which `sweep` measures.
