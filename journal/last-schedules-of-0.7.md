@@ -78,3 +78,17 @@ The same two robots miss in the last row, where the model is exact. So it is one
 ## A revision that overflowed
 
 A life doubles a record's revision to pass one that it can't see. That lasts, so 47 losses in all would have made a record that the exchange refuses. The leap now stops growing at 2⁴⁴, which leaves half a million tries.
+
+## Fresh schedules
+
+This is how many failed, by the commit that they ran on. The seeds count up from 53100000, 53200000 and 53300000, and none ran twice. Every failure is in the first table.
+
+| commit | plain | `new-drives` | `used-ids` |
+| --- | --- | --- | --- |
+| 59651346 | 1 of 188 | 2 of 37 | 0 of 37 |
+| e02479ad | 1 of 175 | 0 of 36 | 0 of 35 |
+| 9259b2ec | 0 of 158 | 0 of 31 | 0 of 31 |
+| c39d2922 | 2 of 290 | 2 of 59 | 0 of 58 |
+| 5ba6089a | 0 of 30 | 0 of 6 | 0 of 6 |
+| 9269b235 | 0 of 162 | 0 of 32 | 0 of 33 |
+| all | 4 of 1003 | 4 of 201 | 0 of 200 |
