@@ -20,7 +20,44 @@ A third have no prior, 3% of closures are false, and one sighting in 2,000 is mi
 
 **Quick answers name no evidence.** So a probe holds a robot's posts back, asks `/v1/pose`, `/v1/nearby` and `/v1/relative`, and then takes a snapshot. The batch over that snapshot's evidence bounds all their covariances from below.
 
-## After the engine's last change
+## The last run
+
+At 6d7015ce, with seed 3: 2D on nine cores and 3D on sixteen, beside other work. **In 2D, 32 estimates in nine of 17,252 calls were wrong, all by one fault of the robots. In 3D none of 18,705 calls was wrong, and two times were missed.**
+All 42 planted faults were found in each. The checker was not changed, and the run was not repeated.
+
+| promise | 2D: made, wrong, late | 3D: made, wrong, late |
+| --- | --- | --- |
+| 1 | 24,573; 0; 0 | 24,049; 0; 0 |
+| 2 | 23,553; 0; 0 | 23,343; 0; 0 |
+| 3 | 150,904; **32**; 0 | 145,491; 0; 0 |
+| 4 | 44,674; 0; 0 | 43,509; 0; **1** |
+| 5 | 33,350; 0; 0 | 33,838; 0; **1** |
+| the API | 4,473; 0; 0 | 4,469; 0; 0 |
+| the radio | 2,007; 0; 0 | 1,950; 0; 0 |
+| the bridge | 10,282; 0; 0 | 11,977; 0; 0 |
+| kills, pauses, isolations, wipes, old disks, replays | 25, 7, 13, 6, 7, 46 | 24, 6, 12, 6, 6, 48 |
+| furthest from the batch when settled | 2.7 mm, 0.26 mrad | 3.0 mm, 0.49 mrad |
+| inside 95%: snapshot, pose, nearby, relative | 96.7, 97.7, 96.4, 97.3 | 97.6, 96.2, 94.9, 95.3 |
+| seconds to settle: each half, all, after replays | 6, 9, 15, 6 | 15, 16, **31.2**, 14 |
+
+### Two flips were believed
+
+From second 10 to second 39, robot 29's poses and tags 122 to 128 were 6.1 to 8.2 sigma from the truth, and 4 m or more at worst. It has no prior, so the rotation of one surveyed tag placed it until its path was tied to others'.
+Two of its 12 looks at that tag were flipped, by 0.54 rad. All 12 were used, which turned the path by 0.11 rad.
+
+The batch over the same evidence is within 37 mm of the robots, and misses by 6.8 to 13.8 of its own sigmas. **That does not excuse them,** since the batch takes the robots' word for which rotations count.
+The flips are 10 sigma from the other looks, and the manual promises that a few flips are rejected. It excepts only nearly all looks being flipped.
+
+The cause is [the sharing of the survey's weight](tag-poses.md#the-choice). Each of n looks takes n times the survey's variance, which made a sigma of 0.05 rad into 0.085. That is right for the mean, but the gate uses it too, and the survey's error can't explain why looks differ.
+The tests' surveys have 0.005 rad, which hides nothing. No check here asks that a flip is rejected, so only the truth showed it.
+
+### An old disk answered before it had caught up
+
+In 3D robot 13 came back with an old disk, 15 s after the whole fleet had restarted. It lacked 950 kB, and its four links brought 45 kB a second, so catching up needed over 20 s.
+A query is held for 8 s at most. This one's solve then took about 7 s, on cores that were all busy, and it gave 90,420 measurements where the robot had held 93,990.
+The answer was right about the evidence that it named, and the status said `catching_up`. That is what the manual says. But it is less than catching up before answering, so it stays counted as a miss.
+
+## An earlier run with seed 2
 
 At 55e75bc9, with seed 2: 2D on seven cores and 3D on thirteen, at once. **No answer was wrong in 35,379 calls, and one rest was late.** The next section says what is checked.
 
