@@ -209,7 +209,8 @@ class Onlooker:
             began_s = time.time()
             body = client.get(path)
             took_s = time.time() - began_s
-            self._place = client.poses(status.newest_pose, status.newest_pose).means[0][:2]
+            newest = client.poses(status.newest_pose, status.newest_pose).means
+            self._place = newest[0][:2] if len(newest) else place  # A wiped robot may withhold it.
         ages_s = msgspec.json.decode(body, type=Heading).peer_ages_s
         others_s = [ages_s[peer] for peer in status.peers if peer in ages_s and peer != RETURNING_ROBOT]
         counts = others_s and robot.id != RETURNING_ROBOT
