@@ -51,6 +51,17 @@ The flips are 10 sigma from the other looks, and the manual promises that a few 
 The cause is [the sharing of the survey's weight](tag-poses.md#the-choice). Each of n looks takes n times the survey's variance, which made a sigma of 0.05 rad into 0.085. That is right for the mean, but the gate uses it too, and the survey's error can't explain why looks differ.
 The tests' surveys have 0.005 rad, which hides nothing. No check here asks that a flip is rejected, so only the truth showed it.
 
+**The fix** sets the looks that have passed beside each other, with their own noise and the path's drift, and drops those that three in four contradict. Robot 29's log and that survey, replayed alone, were 7.6 sigma off before it and are 1.2 after, with just those two flips rejected.
+The table has how many of 60 parked vehicles had their heading inside its 95% bound, with this mine's noise and flips of 0.45 rad. No look was dropped in 160 sound drives.
+
+| flipped looks | 2D: before, after | 3D: before, after |
+| --- | --- | --- |
+| 5% | 53, 58 | 53, 58 |
+| 15% | 25, 53 | 32, 54 |
+| 30% | 3, 27 | 5, 27 |
+
+A narrower vote should be a conflict, and is still believed, by up to 11 sigma. Of 21 fault schedules with flips, 20 pass. In the other (53400057) the trial itself asks a robot that is down, with or without the fix. The fleet of 40 was not run again.
+
 ### An old disk answered before it had caught up
 
 In 3D robot 13 came back with an old disk, 15 s after the whole fleet had restarted. It lacked 950 kB, and its four links brought 45 kB a second, so catching up needed over 20 s.

@@ -10,8 +10,10 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
+from scipy.linalg import block_diag
 
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind, PoseKey
+from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints
 from driftmap.geometry import Group
@@ -24,6 +26,7 @@ from driftmap.outliers.superseding import Verdicts
 
 MOST_LOOKS = 24  # The last by name, of one tag from one frame.
 _CLEAR_VOTE = 3  # To one. With less, there is a chance of some percent that the flipped ones have won.
+_ANY_RAD = 3.0  # The sigma of a tag's rotation in a local frame.
 
 Hinge = tuple[int, int]  # A local frame, and a tag that it shares with the mine's.
 
@@ -56,7 +59,12 @@ def with_rotations(
         used = {x for x in priors if placed.inliers.standing.get(x) == IN}
         lost = _troubled(placed, out) - before
         frames = {frame for frame, tag in hinges if tag in lost}
-        if not (blamed := {x for x in used if looks[priors[x]][0] in frames}):
+        blamed = {x for x in used if looks[priors[x]][0] in frames}
+        for hinge in () if blamed else offered:
+            voters = {priors[x]: x for x in priors if x in used and looks[priors[x]] == hinge}
+            if odd := _odd_looks(plain, [*voters], len(offered[hinge][-MOST_LOOKS:])):
+                blamed.update(voters[claim] for claim in odd)
+        if not blamed:
             verdicts = {claim.name: claim.name in {x.name for x in used} for claim in looks}
             tags_in = Counter(frame for frame, _ in hinges)
             for hinge in (hinge for hinge in offered if tags_in[hinge[0]] == 1):
@@ -114,6 +122,35 @@ def _priors(
         factor = Factor(MINE, (pose,), value[None], (), np.empty((0, group.dim)), root, np.zeros(group.dof))
         priors[Claim(claim.name, claim.kind, factor)] = claim
     return priors
+
+
+def _odd_looks(plain: Selection, looks: Sequence[Claim], offered: int) -> list[Claim]:
+    """Of the looks at one tag that have passed, those that a clear majority of all contradicts.
+
+    Each prior's noise has its share of the survey's, which can hide a flip. But that error is common to them
+    all, so here the looks are set beside each other, with their own noise and the path's drift.
+    """
+    if len(looks) <= _CLEAR_VOTE:
+        return []
+    group, seen = plain.solution.problem.group, [x.rotation for x in looks if x.rotation]
+    nodes = ints(plain.inliers.keys.pose_node[x.factor.anchor] for x in looks if x.factor)
+    tags = group.compose(plain.solution.values[nodes], np.array([x.pose for x in seen]))
+    misses, size = group.difference(tags[0], tags)[:, group.dim :], group.dof - group.dim
+    slopes = block_diag(*(group.adjoint(group.inverse(x.pose))[group.dim :] for x in seen))
+    spread = slopes @ plain.solution.marginals.joint(nodes[None])[0] @ slopes.T
+    spread += block_diag(*(x.covariance for x in seen)) + np.tile(
+        _ANY_RAD**2 * np.eye(size), (len(seen),) * 2
+    )
+    rows, kept = np.arange(misses.size).reshape(misses.shape), [*range(len(looks))]
+    while len(kept) >= _CLEAR_VOTE * (offered - len(kept)):
+        weights = np.linalg.pinv(spread[np.ix_(*[rows[kept].ravel()] * 2)], hermitian=True)
+        pulls = (weights @ misses[kept].ravel()).reshape(-1, size)
+        own = np.einsum("iaib->iab", weights.reshape(len(kept), size, len(kept), size))
+        chi2 = np.einsum("ia,iab,ib->i", pulls, np.linalg.pinv(own), pulls)
+        if chi2.max() <= plain.inliers.scale * gate(size):
+            return [claim for at, claim in enumerate(looks) if at not in kept]
+        del kept[chi2.argmax()]
+    return []
 
 
 def _with_vote(selection: Selection, priors: set[Claim], used: set[Claim]) -> Selection:

@@ -238,3 +238,18 @@ def test_rotations_that_went_with_an_archive_are_found_again_in_summed_path():
     case = Case(dataclasses.replace(world, settings=world.settings | alone), case_for(world.seed).episodes)
     violation = Trial(case, "clustered").run().violation
     assert violation is None, str(violation)
+
+
+@both
+@pytest.mark.parametrize("flipped", [(), (0, 8), (1, 5, 15)])
+def test_a_rough_survey_hides_no_flip(dim, flipped):
+    """Its error is the same in every look, so it can't explain why they differ."""
+    bay = Bay(dim, 2)
+    survey = bay.survey()
+    rough = replace(survey, sigma=survey.sigma[:dim] + [0.1] * (2 * dim - 3))
+    log = renumbered([rough, *bay.log(1.0, flips=lambda pose, _: pose in flipped)])
+    table = Table({0: log}).rest()
+    assert tuple(log[seq].pose for seq in [*rotations(table)][1]) == flipped
+    assert_placed(bay, table, 1.0)
+    (finding,) = table.findings()  # So wide a swing is covered along its arc, by more than the batch's sigma.
+    assert (finding.faults, finding.worst_m < 0.003, finding.smallest_ratio >= 1) == ([], True, True)
