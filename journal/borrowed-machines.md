@@ -104,3 +104,8 @@ A minute's p99 of acknowledgements, in the whole fleet, had a median of 156 ms i
 
 **Question.** Does the whole shift keep promise 4 with the later changes to a heal and a late solve, and does the mended audit prove promise 3? Only a model of an old heal can be run on one machine, and no map there is old enough to strain the proof.
 The first run's pace was set by starved machines, each with a robot on every core and the harness beside them. So this one has 58 machines of 8 cores, with at most 7 robots on each.
+
+## A thousand robots on a hundred machines
+
+**Question.** Do 1,000 robots in 150 km keep the promises for 15 minutes, across two sites, when a tenth of the machines lose power and one is lost? One machine [could start them with a slowed clock](a-larger-mine.md), but could neither time their settling nor hold their answers.
+A hundred machines of 4 cores are the fewest that the case asks for, with about twice the cores that ten robots each need in mid-shift.
