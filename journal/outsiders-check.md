@@ -198,7 +198,7 @@ The earlier folders of 0.5.0 and 0.6.0 were made by those releases' code, but st
 | The demo from a wheel and from git | | Not run again |
 
 That is seed 11, where robot 0 has a glimpsed tag 29 mm from the batch of its own evidence. It needs three wipes, a partition and a slow engine. It passes at 59651346, 235d6f78 and 8ab7ef88, and fails at f97c6e7a and 4c12ad90.
-Whether a change between those caused it, or only changed the schedule's course, is not known.
+A change between those had only shifted the schedule onto [an older bug](bugs/bug-joint-into-an-opening-pin.md), which has since been mended.
 
 ## What it doesn't check
 
