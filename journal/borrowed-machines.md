@@ -105,6 +105,48 @@ A minute's p99 of acknowledgements, in the whole fleet, had a median of 156 ms i
 **Question.** Does the whole shift keep promise 4 with the later changes to a heal and a late solve, and does the mended audit prove promise 3? Only a model of an old heal can be run on one machine, and no map there is old enough to strain the proof.
 The first run's pace was set by starved machines, each with a robot on every core and the harness beside them. So this one has 58 machines of 8 cores, with at most 7 robots on each.
 
+**The answer: all five promises held, and it settled in 25.7 s. It is far flatter, but not within 1.25.**
+
+`python -m benchmarks.full_size run 8-hours --seed 40905`, at 8b0c41c0. It is one run, on a fresh seed, with nothing changed or started again but for the power loss. The fleet was split at the end of 470 of the 480 minutes.
+The shift took 72 minutes, the last ten in real time, and the audit 599 s. The cost was 684 core-hours.
+
+| promise | verdict |
+| --- | --- |
+| 1 | Held: 825,151,304 acknowledged measurements read back unchanged |
+| 2 | Held: 400 beliefs after a replay, and 58 after a restart |
+| 3 | Held. 216 covariances were under the audit's upper bound on the batch's, and all were proved in 29 s. The median ratio was 1.050, and 97.0% of the ellipses held the truth |
+| 4 | Held: 25.7 s, and 5.0 mm. Half of the robots had settled by 18.2 s, and 90% by 21.0. The tightest cut was busy for 18.4 s, where what differed needs 4.8 |
+| 5 | Held |
+
+All 143,864 false measurements were rejected, and 3 of 595 million true ones.
+
+| | hour 1 | hour 2 | hour 4 | hour 6 | hour 8 | hour 8 over hour 1; the aim is 1.25 | that, in the first run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| speed | 9.2 | 8.4 | 7.6 | 7.3 | 6.8 | | |
+| CPU, ms a robot-second | 60 | 66 | 75 | 76 | 81 | **1.36** | 1.83 |
+| sent, kB a robot-second | 4.8 | 4.7 | 5.0 | 5.0 | 5.3 | 1.10 | 1.10 |
+| memory, median, MB | 110 | 137 | 149 | 173 | 185 | **1.68** | 2.18 |
+| staleness, median, s | 25 | 26 | 26 | 26 | 26 | 1.04 | 1.22 |
+| staleness, p99, s | 54 | 55 | 53 | 136 | 60 | 1.12 | 3.71 |
+| a query that takes a solve, ms | 565 | 622 | 672 | 756 | 790 | **1.40** | 3.33 |
+| a restart, s | 1.1 | | | | 2.4 | **2.22** | 4.99 |
+| sums | 421 | 460 | 412 | 490 | 421 | 1.00 | 1.24 |
+| raw records | 1,300 | 1,330 | 1,330 | 1,580 | 1,650 | **1.27** | 3.02 |
+
+The raw records stood still until the power loss, and [false pauses](false-pauses.md) were the cause of nearly all their earlier growth. The step of about 200 comes with the restart of 42 robots, but was not traced.
+Memory still grows by about 8 MB an hour, to a peak of 240 MB where the aim is 160. Hour 1 has the first passes, in which the map is still small.
+
+**What gained the 14 s can't be told apart.** The seed, the machines, the raw records, [the last word](last-word.md) and [the last seconds](late-in-a-shift.md) all changed together.
+The tightest cut's share alone fell by 4.3 s, which may be the seed. Young halves still take 33 to 38 s, so another seed with one robot behind a single link could break the promise.
+
+**A power loss.** In minute 230, six machines lost power within 6 s, were given their command again about 5 s later, and lost nothing.
+A minute's p99 of acknowledgements, in the whole fleet, was 80 ms at the median of the ten minutes before, and at most 128 ms in the ten from then on. For a `/v1/pose` that takes a solve those are 3.2 s and 6.5 s, which is just over double.
+
+**An empty disk.** The robot that was wiped at 27,000 s gave the whole map after 16 real seconds, and had fetched 3.0 MB from 15 neighbours. The clock ran at about 6, so that is some 95 s of the links' time, where the aim is 60.
+It withheld its newest pose for a moment, as it may. That ended the benchmark's own queries on its machine, one of 58, for the rest of the run. The benchmark now goes on.
+
+**The audit** took 240 s longer than the 360 that we had summed from the first run's log. One step of six answers still takes 93 s, which was not traced.
+
 ## A thousand robots on a hundred machines
 
 **Question.** Do 1,000 robots in 150 km keep the promises for 15 minutes, across two sites, when a tenth of the machines lose power and one is lost? One machine [could start them with a slowed clock](a-larger-mine.md), but could neither time their settling nor hold their answers.

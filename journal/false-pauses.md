@@ -77,4 +77,5 @@ These are the 400 robots' promotions from minute 60 to 158, by where they lay.
 | path left raw by the restart of one machine | 20 | unchanged |
 
 So about a quarter is left. Each closure picks one of ever more passes, so those grow with the logarithm of the shift. They end only if raw path can be summed later.
+In [the next whole shift](borrowed-machines.md#the-whole-shift-again) the raw records went from 1,300 to 1,650, where they had gone from 2,660 to 8,020. That run has the halving too.
 A real pause still promotes the closures in its last poses, as does a post that is over 4.5 s late for the client's own reasons.

@@ -20,7 +20,7 @@ The limits were worked out at f84919f, and nothing since has moved them. The cos
 | CPU, ms a robot-second, with the harness | 55 to 66 | 43 at minute 7, and 56 at minute 63, on many machines | 20 | 21 to 28 |
 | sent, kB a robot-second | 6 to 7 | 4.0 to 4.9 | 3.5 | 2.6 |
 | the step that solves after the stop, ms | 522, at e9d2eb4c | 430 in a heal, of which the solve is 322; 327 at a connected stop, at 5aa63450 | 280 | 10 |
-| a connected stop, s | 25 to 30 | 19.5 to 20.2 after a short shift, at f16852ca, and 18.8 after 15 minutes, at aa5b93df | 12 | 4 |
+| a connected stop, s | 25 to 30 | 18.8 after 15 minutes at aa5b93df, and 13.0 on another seed at 263a3488 | 12 | 3 |
 | halves, s | 37 and more | 33.4, at aa5b93df | 18 | 4 |
 | `/v1/nearby` with news: median and p99, ms | a solve | 2.4 and 8, on one robot with that map and no peers | 20 at p99 | 2.4 |
 
