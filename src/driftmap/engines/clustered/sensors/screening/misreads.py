@@ -190,6 +190,8 @@ def _hosts(points: Floats, variances: Floats, looks: Ints, tracks: Ints, glimpse
                 counts[tracks[other]] += square < min(reach[tracks[other]] * variance, OTHER_SPOT_M**2)
         own, counts[tracks[row]] = counts[tracks[row]], 0
         # Where a path ends, the tracked tag may have come into view only two looks ago.
-        if counts.max() >= (min(SHORTEST_TRACK, own + 1) if glimpsed[row] else _RARER * own):
+        is_last = looks[-1] - looks[row] < SHORTEST_TRACK
+        track = min(SHORTEST_TRACK, own + 1) if is_last else SHORTEST_TRACK
+        if counts.max() >= (track if glimpsed[row] else _RARER * own):
             out[row] = counts.argmax()
     return out
