@@ -13,7 +13,6 @@ The pin before the step was rightly dropped, since a conditional states which st
 **A wrong guess.** The tag was seen once, from a pin of a wiped robot, so we expected a [rough pin](../rough-pins.md). The choice had none.
 
 **Fix.** Raw path names the pins that it ties. If a joint's term has taken a raw step's place, a conditional that opens at its end is void (`led_into` in `evidence/hanging.py`).
-If something names a pin that hangs from that one, the joint waits and the raw step is used, as with any term that would cost a pin (`_premature`).
 
 | the same records, solved again | the tag's error | the evidence |
 | --- | --- | --- |
@@ -23,6 +22,9 @@ If something names a pin that hangs from that one, the joint waits and the raw s
 The schedule is frozen in `tests/virtual/found_cases.json`.
 
 **What failed.** We first voided it wherever the last step of raw path was summed, even in a sum that can't wait. That broke seven tests in `test_stand_ins.py` and `test_two_lives.py`, where robots lost closures or never settled.
+
+We then also made the joint wait, and used the raw step, if anything named a pin that hangs from the void one. That left a robot of the frozen schedule 110051 stalled, and did not mend seed 11 by itself, so it is gone.
+Why it stalled was not traced. Without it, whatever needs such a pin stays out until the pin is stated again.
 
 **Limit.** A step that is in a sum, or in a term with more than that step, voids nothing. And the rule needs the raw step, live or retained. A robot that holds the joint and the opening conditional, but has never had that step, would still use the two together. We have not seen that happen.
 To close it, an opening conditional would have to state the step that leads to it, which changes the record.

@@ -6,7 +6,8 @@
 
 **Cause.** A glimpse counted as misread only at the spot of a tag with three looks, and this one had two.
 
-**Fix.** A lone look also gives way to two. Among true tags 0.25 to 4 m apart, each sighted from 1 to 30% of the poses, that rejects none of 44,000 sightings. Nothing more is sent or kept.
+**Fix.** In a path's last three looks, a lone look also gives way to two. The rule first held everywhere, and then disputed a sound tag where sightings are rare (`test_nor_do_single_misreads_where_sightings_are_rare`).
+Even in that wider form, among true tags 0.25 to 4 m apart, each sighted from 1 to 30% of the poses, it rejected none of 44,000 sightings. Nothing more is sent or kept.
 
 **Left.** With one look of each id, either may be the true one, and both stay.
 
