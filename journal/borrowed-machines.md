@@ -151,3 +151,23 @@ It withheld its newest pose for a moment, as it may. That ended the benchmark's 
 
 **Question.** Do 1,000 robots in 150 km keep the promises for 15 minutes, across two sites, when a tenth of the machines lose power and one is lost? One machine [could start them with a slowed clock](a-larger-mine.md), but could neither time their settling nor hold their answers.
 A hundred machines of 4 cores are the fewest that the case asks for, with about twice the cores that ten robots each need in mid-shift.
+
+**The answer: promises 2, 3 and 5 held. Promise 4 broke, at 50.5 s, for four robots of 990. Promise 1 is unchecked, for the lost machine's logs alone.**
+
+`python -m benchmarks.full_size run 1000 --seed 71304 --settle 120 --patience 120`, at e2b944db. It is one run. The round trip between the sites was 20 ms.
+At about second 290, as a split of 750 and 230 robots healed, ten machines lost power within 7 s, and one more was destroyed. The ten were back by second 345.
+
+| | |
+| --- | --- |
+| read back unchanged | 63,836,368 measurements. Peers still used 95 to 99% of those of the lost robots that the summary lists |
+| settled, s | median 18.4, 90% by 24.1, 99% by 26.8, and the last at 50.5 |
+| the tightest cut | busy for 45.8 s, where what differed needs 1.7 |
+| the worst error; the median sigma over the batch's | 1.7 mm; 1.050 |
+| false measurements kept; true ones rejected | none of 11,053; none of 46 million |
+| CPU, ms a robot-second | 64 to 114 in the minutes that were looked at, where 400 robots take 40 |
+| sent, kB a robot-second | 9 to 19 in those minutes, where 400 robots send 5 |
+| peak memory, median, MB | 229 |
+| the audit; the cost | 141 s; 172 core-hours |
+
+We had expected the whole fleet to be late, since the traffic and the 80 hops are both 2.5 times those of 400 robots. It was not. The four late robots are probably behind the tightest cut, but that was not traced.
+The radio does not forbid the 30 s here: what was sent is the fault, and not what differed. 400 robots in a known map of 300 km were not run.
