@@ -195,7 +195,7 @@ The earlier folders of 0.5.0 and 0.6.0 were made by those releases' code, but st
 | The three disks | b7e59bb7 | The same evidence and rejections as 0.6.0 gives, and the same tags and poses to 10⁻⁸ mm |
 | Eight killed robots of each release | b7e59bb7 | None of about 35,000 measurements was lost, and a further shift from each folder passed its audit |
 | The programs in 0.6.0's manual | f97c6e7a | All ran, with the same omissions. But **`driftmap search --schedules 20` found a wrong mean,** and exited with 1 |
-| The demo from a wheel and from git | | Not run again |
+| The demo from a wheel and from git | ed11d78b's source | Both exit with 0, outside the checkout |
 
 That is seed 11, where robot 0 has a glimpsed tag 29 mm from the batch of its own evidence. It needs three wipes, a partition and a slow engine. It passes at 59651346, 235d6f78 and 8ab7ef88, and fails at f97c6e7a and 4c12ad90.
 A change between those had only shifted the schedule onto [an older bug](bugs/bug-joint-into-an-opening-pin.md), which has since been mended.
